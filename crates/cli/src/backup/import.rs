@@ -12,10 +12,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use zonemeta_client::{Client, Completion, Options};
 use zonemeta_protocol::limits::{MAX_RESTORED_VERSION_FLOOR, validate_range};
-use zonemeta_protocol::{BucketOptions, Error, ErrorCode, Mutation, Operation, Output, WriteTarget};
+use zonemeta_protocol::{
+    BucketOptions, Error, ErrorCode, Mutation, Operation, Output, PositionRange, WriteTarget,
+};
 
 use super::format::{Bucket, Line, LineReader, Object};
 use super::progress::Progress;
+use super::range::{RangeFilter, parse_range};
 use super::retention::extend_retention;
 use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
 use crate::output::{print_json, print_line, print_notice};
@@ -39,6 +42,9 @@ pub struct ImportArguments {
     /// Also restore versions that may have been deleted here. Their locations must still hold their bytes
     #[arg(long)]
     restore_deleted: bool,
+    /// Import only the keys of a shard that `admin recover` has restarted empty, and create no bucket. Repeatable
+    #[arg(long = "range", value_name = "START-END", value_parser = parse_range)]
+    ranges: Vec<PositionRange>,
 }
 
 pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Result<()> {
@@ -144,11 +150,15 @@ impl Importer {
         mut reader: LineReader<impl BufRead>,
         arguments: &ImportArguments,
     ) -> Result<()> {
+        let mut filter = (!arguments.ranges.is_empty())
+            .then(|| RangeFilter::new(self.client.clone(), self.options, arguments.ranges.clone()));
         while let Some(line) = reader.read_line()? {
             let line_number = reader.line_number;
             match line {
                 _ if line_number < arguments.start_line => continue,
                 Line::Header(_) | Line::End { .. } => {}
+                Line::Bucket(_) if filter.is_some() => {}
+                Line::Object(object) if is_excluded(&mut filter, line_number, &object)? => {}
                 Line::Bucket(bucket) => {
                     let result =
                         Handle::current().block_on(create_bucket(&self.client, self.options, bucket));
@@ -268,6 +278,13 @@ impl Importer {
     fn find_resume_line(&self) -> u64 {
         self.window.front().map_or(self.next_line, |line| line.line_number).min(self.first_refused_line)
     }
+}
+
+/// Blocks at the first object of each bucket.
+fn is_excluded(filter: &mut Option<RangeFilter>, line_number: u64, object: &Object) -> Result<bool> {
+    let Some(filter) = filter else { return Ok(false) };
+    let result = Handle::current().block_on(filter.contains_key(&object.bucket, &object.key));
+    Ok(!result.map_err(|error| add_line_context(line_number, error))?)
 }
 
 /// Keeps an operation's error code, which decides the exit code. An import can be repeated, so no request ID is needed.

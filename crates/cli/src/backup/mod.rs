@@ -4,6 +4,7 @@ mod export;
 mod format;
 mod import;
 mod progress;
+mod range;
 mod retention;
 
 use std::time::Duration;
@@ -12,6 +13,7 @@ use zonemeta_protocol::{Error, ErrorCode};
 
 pub use export::{ExportArguments, export_objects};
 pub use import::{ImportArguments, import_objects};
+pub use range::format_range;
 
 /// How long a command may make no progress. It outlasts a failover and a burst of overload.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);

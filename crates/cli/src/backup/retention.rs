@@ -7,9 +7,10 @@ use futures_util::{StreamExt, stream};
 use tokio::sync::watch;
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
-    BucketLayout, BucketState, ControlRequest, ControlResponse, Operation, Output, PROBE_ATTEMPT,
-    PositionRange, Reply, ShardId, ShardRequest,
+    BucketLayout, BucketState, Operation, Output, PROBE_ATTEMPT, PositionRange, Reply, ShardId, ShardRequest,
 };
+
+use super::range::fetch_layout;
 
 const CONCURRENT_STRIPE_COUNT: usize = 64;
 /// The delay after a pass over all shards is this multiple of its duration, within the two limits.
@@ -22,20 +23,13 @@ pub async fn extend_retention(client: Client, mut bucket: watch::Receiver<String
     let _ = bucket.changed().await;
     while bucket.has_changed().is_ok() {
         let (name, started_at) = (bucket.borrow().clone(), Instant::now());
-        if let Some(layout) = fetch_layout(&client, name).await {
+        if let Ok(Some(layout)) = fetch_layout(&client, Options::default(), name).await {
             stream::iter(layout.iter_stripe_ranges())
                 .for_each_concurrent(CONCURRENT_STRIPE_COUNT, |range| extend_stripe(&client, layout, range))
                 .await;
         }
         tokio::time::sleep((started_at.elapsed() * DELAY_FACTOR).clamp(MIN_DELAY, MAX_DELAY)).await;
     }
-}
-
-async fn fetch_layout(client: &Client, name: String) -> Option<BucketLayout> {
-    let request = ShardRequest::Control(ControlRequest::GetBucket { name });
-    let Reply::Control(response) = fetch_reply(client, request).await? else { return None };
-    let ControlResponse::Entry(entry) = *response else { return None };
-    Some(entry.current?.layout)
 }
 
 async fn extend_stripe(client: &Client, layout: BucketLayout, mut range: PositionRange) {

@@ -5,6 +5,7 @@ use serde::Serialize;
 use zonemeta_client::recovery::RecoveryPlan;
 use zonemeta_protocol::{NodeId, Position, ShardId};
 
+use crate::backup::format_range;
 use crate::output::{escape_message, print_json, print_line};
 use crate::session::Session;
 use crate::status::{format_node_ids, format_shard_id};
@@ -25,6 +26,9 @@ pub struct Plan {
     last_log_index: u64,
     /// Whether no node has rows of the shard, so that it restarts without any.
     is_empty: bool,
+    /// With `is_empty`: the value for `--range` of `zonemeta import`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    range: Option<String>,
     voters: Vec<NodeId>,
     /// Shards that were split from this one and have no replica of their own.
     children: Vec<ShardId>,
@@ -58,13 +62,15 @@ pub struct ShardReport {
 }
 
 impl Plan {
-    pub fn new(&RecoveryPlan { survivor, ref start, ref order, is_empty, .. }: &RecoveryPlan) -> Plan {
+    pub fn new(plan: &RecoveryPlan) -> Plan {
+        let &RecoveryPlan { survivor, ref start, ref order, is_empty, .. } = plan;
         let children = order.missed_splits.iter().filter(|split| split.is_recovered);
         Plan {
             survivor,
             start: start.clone(),
             last_log_index: order.last_entry.1,
             is_empty,
+            range: plan.find_empty_range().map(format_range),
             voters: [survivor].into_iter().chain(order.other_voters.iter().map(|&(id, _)| id)).collect(),
             children: children.map(|split| split.child_id).collect(),
         }
@@ -152,6 +158,12 @@ pub fn print_reports(session: &Session, mut reports: Vec<ShardReport>) -> Result
     }
     if planned_ids().any(|shard_id| shard_id == ShardId::CONTROLLER) {
         print_line(format_args!("\n{CONTROLLER_LOSS}"))?;
+    }
+    for range in reports.iter().filter_map(|report| report.find_plan()?.range.as_ref()) {
+        print_line(format_args!(
+            "\nAfter the restart, restore the shard's objects from an export:\n\n  \
+             zonemeta import FILE --restore-deleted --range {range}"
+        ))?;
     }
     if reports.is_empty() {
         print_line("every shard has a leader")?;

@@ -7,7 +7,8 @@ use std::path::Path;
 use serde_json::{Value, json};
 
 use crate::cluster::{DevCluster, get_shared_cluster};
-use crate::process::{CommandOutput, PROGRAM};
+use crate::http::get_array;
+use crate::process::{CommandOutput, PROGRAM, wait_until};
 
 fn run_line(cluster: &DevCluster, line: &str) -> CommandOutput {
     cluster.run_cli(&line.split(' ').chain(["--timeout", "100s", "--json"]).collect::<Vec<_>>())
@@ -278,4 +279,55 @@ fn restore_a_bucket_whose_name_is_no_longer_valid() {
     let line = json!({"bucket": {"name": "photos-.old", "version_floor": 1_u64 << 45}});
     let text = format!("{line}\n{}", format_object("photos-.old", "a", 1));
     assert_eq!(import_text(&get_shared_cluster(), text, "").expect_json()["imported_count"], 1);
+}
+
+#[test]
+fn restore_an_empty_shard_and_undo_no_delete_of_another() {
+    let (mut cluster, directory) = (DevCluster::start(6), tempfile::tempdir().unwrap());
+    cluster.wait_until_replicated();
+    let keys = Vec::from_iter((0..24).map(|number| format!("key-{number:02}")));
+    let objects = String::from_iter(keys.iter().map(|key| format_object("photos", key, 1)));
+    let buckets = ["photos", "removed"].map(|name| json!({"bucket": {"name": name, "stripe_count": 1024}}));
+    import_text(&cluster, format!("{}\n{}\n{objects}", buckets[0], buckets[1]), "").expect_success();
+    let text = export_file(&cluster, &directory.path().join("export"), "");
+    run_line(&cluster, "bucket delete removed").expect_success();
+
+    let locate_key =
+        |key| run_line(&cluster, &format!("locate photos {key}")).expect_json()["shard_id"].clone();
+    let shard_ids = Vec::from_iter(keys.iter().map(locate_key));
+    let status = run_line(&cluster, "status").expect_json();
+    let controller_voters = get_array(&status["controller"]["voters"]);
+    let shard = get_array(&status["shards"]).iter().find(|shard| {
+        let voters = get_array(&shard["voters"]);
+        let shared_count = voters.iter().filter(|voter| controller_voters.contains(voter)).count();
+        shard_ids.contains(&shard["id"]) && voters.len() == 3 && shared_count <= 1
+    });
+    let shard = shard.expect("every shard with a key has two of the controller's voters");
+    let mut lost_keys = Vec::new();
+    for (key, shard_id) in keys.iter().zip(&shard_ids) {
+        if *shard_id == shard["id"] {
+            lost_keys.push(key);
+        } else {
+            run_line(&cluster, &format!("delete photos {key}")).expect_success();
+        }
+    }
+
+    let indexes = get_array(&shard["voters"]).iter().map(|voter| voter.as_u64().unwrap() as usize - 1);
+    indexes.clone().for_each(|index| cluster.kill_node(index));
+    for index in indexes {
+        fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
+        cluster.restart_node(index);
+    }
+    let report = wait_until(|| {
+        let output = cluster.run_admin(&format!("recover --accept-data-loss --shard {}", shard["id"]));
+        if output.exit_code == Some(0) { Ok(output.expect_json()) } else { Err(format!("{output:?}")) }
+    });
+    // Other shards have lost their quorums, so a write to a key outside of the range would fail the import.
+    let options = format!("--restore-deleted --range {}", report["shards"][0]["range"].as_str().unwrap());
+    let counts = import_text(&cluster, &text, &options).expect_json();
+    assert_eq!(counts, json!({"imported_count": lost_keys.len(), "skipped_count": 0}));
+    for key in lost_keys {
+        run_line(&cluster, &format!("get photos {key}")).expect_success();
+    }
+    run_line(&cluster, "bucket get removed").expect_failure(3, "no_such_bucket");
 }

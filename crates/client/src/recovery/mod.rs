@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::{StreamExt, future, stream};
 use zonemeta_protocol::{
     BucketId, BucketLayout, BucketState, ClusterMap, ControlRequest, Error, ErrorCode, MissedSplit, NodeId,
-    OldRowsOrder, Operation, Position, RecoveryOrder, ReplicaStatus, Reply, RequestBody, ShardDescriptor,
-    ShardId, ShardRequest,
+    OldRowsOrder, Operation, Position, PositionRange, RecoveryOrder, ReplicaStatus, Reply, RequestBody,
+    ShardDescriptor, ShardId, ShardRequest,
 };
 
 use self::survey::{Survey, list_missed_children};
@@ -35,6 +35,11 @@ pub struct RecoveryPlan {
 }
 
 impl RecoveryPlan {
+    /// Returns the range of the shard if it restarts without rows.
+    pub fn find_empty_range(&self) -> Option<&PositionRange> {
+        self.old_rows_descriptor.as_ref().filter(|_| self.is_empty).map(|descriptor| &descriptor.range)
+    }
+
     /// Returns each new voter with each node that it must waive before the survivor gets its order.
     ///
     /// A link between two of the new voters may be suspended, with lost nodes as its arbiters. It would never resume, so
