@@ -1,5 +1,6 @@
 //! `zonemeta admin verify`.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -65,20 +66,24 @@ struct DigestReport {
 }
 
 pub async fn verify_shards(session: &Session, arguments: &VerifyArguments) -> Result<()> {
-    let shard_ids = match arguments.shard {
-        Some(shard_id) => vec![ShardId(shard_id)],
-        None => iter_groups(&session.client.get_status().await?).map(|shard| shard.id).collect(),
+    let list_shards = async || match arguments.shard {
+        Some(shard_id) => Ok(vec![ShardId(shard_id)]),
+        None => Ok(iter_groups(&session.client.get_status().await?).map(|shard| shard.id).collect()),
     };
-    let mut results = stream::iter(shard_ids)
-        .map(|shard_id| verify_shard(session, shard_id))
-        .buffered(arguments.concurrency.into());
     let mut reports = Vec::new();
-    while let Some(report) = results.next().await.transpose()? {
-        if !session.is_json && (report.result != Verdict::Consistent || arguments.shard.is_some()) {
-            print_line(report.format_details())?;
+    let verify_batch = async |shard_ids: Vec<ShardId>| {
+        let mut results = stream::iter(shard_ids)
+            .map(|shard_id| verify_shard(session, shard_id))
+            .buffered(arguments.concurrency.into());
+        while let Some(report) = results.next().await.transpose()? {
+            if !session.is_json && (report.result != Verdict::Consistent || arguments.shard.is_some()) {
+                print_line(report.format_details())?;
+            }
+            reports.push(report);
         }
-        reports.push(report);
-    }
+        Ok(())
+    };
+    visit_all_shards(list_shards, verify_batch).await?;
     let [consistent_count, mismatch_count, damaged_count, incomplete_count] =
         [Verdict::Consistent, Verdict::Mismatch, Verdict::Damaged, Verdict::Incomplete]
             .map(|verdict| reports.iter().filter(|report| report.result == verdict).count());
@@ -93,6 +98,22 @@ pub async fn verify_shards(session: &Session, arguments: &VerifyArguments) -> Re
          {incomplete_count} lack a digest"
     );
     Ok(())
+}
+
+/// Repeats `list_shards` until it has no unvisited shard, because a split before a shard's turn moves rows to a new one.
+async fn visit_all_shards(
+    mut list_shards: impl AsyncFnMut() -> Result<Vec<ShardId>>,
+    mut visit_batch: impl AsyncFnMut(Vec<ShardId>) -> Result<()>,
+) -> Result<()> {
+    let mut visited_ids = BTreeSet::new();
+    loop {
+        let mut shard_ids = list_shards().await?;
+        shard_ids.retain(|&shard_id| visited_ids.insert(shard_id));
+        if shard_ids.is_empty() {
+            return Ok(());
+        }
+        visit_batch(shard_ids).await?;
+    }
 }
 
 /// An unavailable shard gives an incomplete report. Any other error applies to all shards and is returned.
@@ -169,6 +190,19 @@ mod tests {
             |digest| ReplicaDigest { log_index: 9, row_count: 2, digest, damaged_range_count: 0 };
         let replicas = (1..).map(NodeId).zip(digests.iter().map(|digest| digest.map(build_digest))).collect();
         ShardReport::new(ShardId(1), replicas).result
+    }
+
+    #[tokio::test]
+    async fn visit_shards_that_are_split_off_during_a_verification() {
+        let mut listings = [&[0, 1][..], &[0, 1, 2], &[0, 1, 3, 2], &[0, 1, 3, 2]].into_iter();
+        let list_shards = async || Ok(listings.next().unwrap().iter().copied().map(ShardId).collect());
+        let mut visited_ids = Vec::new();
+        let visit_batch = async |shard_ids| {
+            visited_ids.extend::<Vec<_>>(shard_ids);
+            Ok(())
+        };
+        visit_all_shards(list_shards, visit_batch).await.unwrap();
+        assert_eq!(visited_ids, [0, 1, 2, 3].map(ShardId));
     }
 
     #[test]
