@@ -64,8 +64,7 @@ pub async fn add_nodes(session: &Session, arguments: &AddArguments) -> Result<()
             validate_ports(host, &nodes)?;
         }
     }
-    let build_config = |(node, host): (&NodeInfo, _)| generator.build_config(node.id, host, &nodes);
-    let configs = added.iter().zip(&arguments.hosts).map(build_config).collect::<Result<Vec<_>>>()?;
+    let configs = generator.build_configs(added.iter().map(|node| node.id).zip(&arguments.hosts), &nodes)?;
     let change = ClusterChange::AddNodes(added.clone());
     if arguments.dry_run {
         return print_dry_run(session, change).await;

@@ -89,19 +89,30 @@ impl NodeGenerator {
         Ok(NodeGenerator { output_directory: output_directory.into(), authority })
     }
 
-    /// `nodes` must include `id`.
-    pub fn build_config(
+    /// `nodes` must include each ID of `hosts`. Each shard's leader applies its own grace period and outcome retention, so
+    /// the configurations get the longest that any node's directory sets.
+    pub fn build_configs<'a>(
         &self,
-        id: NodeId,
-        host: &HostSpec,
+        hosts: impl Iterator<Item = (NodeId, &'a HostSpec)>,
         nodes: &[NodeInfo],
-    ) -> anyhow::Result<NodeConfig> {
-        build_config(id, host, nodes, self.authority.is_some())
+    ) -> anyhow::Result<Vec<NodeConfig>> {
+        let existing = self.load_configs()?;
+        let garbage_grace_period_s = existing.iter().filter_map(|config| config.garbage_grace_period_s).max();
+        let outcome_retention_s = existing.iter().filter_map(|config| config.outcome_retention_s).max();
+        let build_host_config = |(id, host)| {
+            let config = build_config(id, host, nodes, self.authority.is_some())?;
+            Ok(NodeConfig { garbage_grace_period_s, outcome_retention_s, ..config })
+        };
+        hosts.map(build_host_config).collect()
     }
 
     /// Returns the nodes that have a directory. Some may have been decommissioned.
     pub fn list_nodes(&self) -> anyhow::Result<Vec<NodeInfo>> {
-        let mut nodes = Vec::new();
+        Ok(self.load_configs()?.iter().filter_map(|config| config.find_node(config.id).cloned()).collect())
+    }
+
+    fn load_configs(&self) -> anyhow::Result<Vec<NodeConfig>> {
+        let mut configs = Vec::new();
         if self.output_directory.exists() {
             for entry in fs::read_dir(&self.output_directory)? {
                 let directory = entry?.path();
@@ -109,12 +120,11 @@ impl NodeGenerator {
                 if let Some(Identity::Node(_)) = identity
                     && directory.join(CONFIG_FILE).exists()
                 {
-                    let config = NodeConfig::load(&directory.join(CONFIG_FILE))?;
-                    nodes.extend(config.find_node(config.id).cloned());
+                    configs.push(NodeConfig::load(&directory.join(CONFIG_FILE))?);
                 }
             }
         }
-        Ok(nodes)
+        Ok(configs)
     }
 
     /// Returns the path of the configuration. A directory that exists stays as it is, if it is for the same address.

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use zonemeta_client::{ClientTls, TlsFiles};
 
+use crate::cluster::DevCluster;
 use crate::http::{get_array, get_string};
 use crate::process::*;
 
@@ -120,4 +121,19 @@ fn keep_identities_configurations_and_heartbeat_key_under_new_authority() {
     for path in ["ca/heartbeat.key", "node-3/heartbeat.key", "node-3/node.toml"] {
         assert!(is_unchanged(path.into()), "{path}");
     }
+}
+
+#[test]
+fn give_an_added_node_the_grace_period_and_retention_of_the_generated_ones() {
+    let (cluster, ports) = (DevCluster::start(3), PortRange::reserve());
+    let directory = tempfile::tempdir().unwrap();
+    let settings = ["garbage_grace_period_s = 604800\n", "outcome_retention_s = 86400\n"];
+    for path in generate_cluster(directory.path(), &ports) {
+        std::fs::write(&path, settings.concat() + &std::fs::read_to_string(&path).unwrap()).unwrap();
+    }
+    let line =
+        format!("add-node --output-dir {} a=127.0.0.1:{}", directory.path().display(), ports.base_port + 8);
+    let path = get_string(&cluster.run_admin(&line).expect_json()["node_configs"][0]);
+    let text = std::fs::read_to_string(path).unwrap();
+    assert!(settings.iter().all(|setting| text.contains(setting)), "{text}");
 }
