@@ -146,11 +146,18 @@ impl std::fmt::Debug for TlsContext {
 /// Files that are missing, half written, mismatched or unusable leave the previous credentials in use. Refused files are
 /// checked again, because a certificate may not be valid yet.
 fn poll_files(files: &TlsFiles, mut loaded: PemContents, credentials: &Weak<RwLock<Credentials>>) {
-    let mut refused = None;
+    let (mut refused, mut was_unreadable) = (None, false);
     loop {
         std::thread::sleep(RELOAD_INTERVAL);
         let Some(credentials) = credentials.upgrade() else { return };
-        let Some(contents) = files.read_contents().ok().filter(|contents| *contents != loaded) else {
+        let contents = files.read_contents();
+        if let Err(error) = &contents
+            && !was_unreadable
+        {
+            tracing::warn!(%error, "the previous TLS credentials stay in use");
+        }
+        was_unreadable = contents.is_err();
+        let Some(contents) = contents.ok().filter(|contents| *contents != loaded) else {
             refused = None;
             continue;
         };

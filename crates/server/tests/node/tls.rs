@@ -150,3 +150,11 @@ async fn keep_credentials_when_replacement_has_another_identity_or_authority() {
         cluster.connect_as(0, "read-only").await;
     }
 }
+
+#[tokio::test]
+async fn report_a_certificate_that_cannot_be_read() {
+    let cluster = TestCluster::start(true).await;
+    fs::remove_file(cluster.get_node_directory(0).join("certificate.pem")).unwrap();
+    wait_until("the node reports the file", async || cluster.read_log(0).contains("cannot read")).await;
+    cluster.connect_as(0, "read-only").await;
+}
