@@ -5,6 +5,7 @@ mod policy;
 mod tombstones;
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zonemeta_storage::StorageResult;
@@ -62,7 +63,9 @@ impl Merge {
         }
         let mut writer = TableWriter::new(store);
         let (mut replaced_ranges, mut shared_blocks) = (Vec::new(), Vec::new());
+        let mut empty_ranges = EmptyRanges::default();
         for part in &parts {
+            let part = part.omit_empty_inputs(store.options.block_bytes, &mut empty_ranges, &missed_bytes)?;
             shared_blocks.extend(part.list_shared_blocks(store.options.block_bytes, &missed_bytes)?);
             let dropped_sequence = part.write_rows(store, &mut writer, horizon, keeps_tombstones, pacer)?;
             replaced_ranges.extend(dropped_sequence.map(|sequence| (part.range.clone(), sequence)));
@@ -90,19 +93,53 @@ impl Merge {
 }
 
 /// A large block that starts in an earlier partition, whose run therefore includes its whole size.
-struct SharedBlock<'a> {
-    table: &'a Arc<Table>,
+struct SharedBlock {
+    table: Arc<Table>,
     fence: Vec<u8>,
     /// The size of the values that the merge takes from the block. Only a merge of that partition frees them.
     merged_bytes: u64,
 }
 
+/// By table ID, the keys from the start of an earlier part that the table is known not to have.
+type EmptyRanges = BTreeMap<u64, KeyRange>;
+
 impl MergePart {
+    /// Returns this part without the inputs that have no row in it, although a large block spans it.
+    /// In key order, such a block is read once for all the parts between two of its rows.
+    fn omit_empty_inputs(
+        &self,
+        block_bytes: usize,
+        empty_ranges: &mut EmptyRanges,
+        missed_bytes: &Cell<usize>,
+    ) -> StorageResult<MergePart> {
+        let (start, mut inputs) = (&self.range.start, Vec::new());
+        for run @ Run { table, .. } in &self.inputs {
+            let Some(block_range) = table.find_large_block_across(start, block_bytes) else {
+                inputs.push(run.clone());
+                continue;
+            };
+            if empty_ranges.get(&table.get_id()).is_none_or(|range| !range.get_bounds().contains(start)) {
+                let access = Access::Merge { missed_bytes };
+                let mut cursor = TableCursor::new(table, block_range.end.as_deref(), access);
+                let end = if cursor.seek(start)? {
+                    Some(cursor.get_key().to_vec())
+                } else {
+                    block_range.end.clone()
+                };
+                empty_ranges.insert(table.get_id(), KeyRange { start: start.clone(), end });
+            }
+            let next_key = empty_ranges[&table.get_id()].end.as_ref();
+            inputs
+                .extend(next_key.filter(|key| self.range.get_bounds().ends_after(key)).map(|_| run.clone()));
+        }
+        Ok(MergePart { range: self.range.clone(), inputs, older_runs: self.older_runs.clone(), ..*self })
+    }
+
     fn list_shared_blocks(
         &self,
         block_bytes: usize,
         missed_bytes: &Cell<usize>,
-    ) -> StorageResult<Vec<SharedBlock<'_>>> {
+    ) -> StorageResult<Vec<SharedBlock>> {
         let mut blocks = Vec::new();
         for Run { table, .. } in &self.inputs {
             let Some(range) = table.find_large_block_across(&self.range.start, block_bytes) else { continue };
@@ -115,7 +152,7 @@ impl MergePart {
             }
             let stored_bytes = table.estimate_size_bytes(bounds);
             blocks.push(SharedBlock {
-                table,
+                table: table.clone(),
                 fence: range.start,
                 merged_bytes: merged_bytes.min(stored_bytes),
             });

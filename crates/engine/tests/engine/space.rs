@@ -1,5 +1,6 @@
 //! Background work on a disk that is nearly or entirely full.
 
+use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -146,4 +147,86 @@ fn merge_part_of_a_backlog_that_exceeds_the_free_space() {
     finish_background_work(&engine).unwrap();
     assert_eq!(engine.get_write_pressure().unwrap(), 0.0);
     assert_eq!(list_rows(&engine).unwrap().len(), 100);
+}
+
+/// Deletes all rows of a node with a full disk of 64 MiB, at a tenth of its sizes. Each delete moves a large value to a
+/// garbage row, whose acknowledgement follows. Returns the number of steps of 100 ms without space for deletes.
+fn count_refused_steps_of_mass_delete(random: &mut SmallRng) -> usize {
+    const ROW_COUNT: usize = 130;
+    const DISK_BYTES: u64 = 6000 << 10;
+    const EXHAUSTED_BYTES: u64 = 1200 << 10;
+    /// The I/O scheduler's initial budget, and its cost of a small write.
+    const BUDGET_BYTES_PER_STEP: i64 = 120 << 10;
+    const MIN_COST_BYTES: usize = 6400;
+    let fs = MemoryFileSystem::default();
+    let options = EngineOptions {
+        buffer_bytes: 77 << 10,
+        partition_bytes: 154 << 10,
+        combined_merge_bytes: 100 << 10,
+        block_bytes: 400,
+        ..Default::default()
+    };
+    let engine = TieredEngine::open(Arc::new(fs.clone()), Path::new(DIRECTORY), options).unwrap();
+    fs.set_capacity(DISK_BYTES);
+    engine.set_free_space_target(3400 << 10);
+    let ids: Vec<u64> = (0..ROW_COUNT).map(|_| random.next_u64()).collect();
+    let mut value = vec![0; 27_000];
+    random.fill_bytes(&mut value);
+    let build_key = |family: u8, id: u64| [&[family][..], &id.to_be_bytes()].concat();
+    let move_value = |id: u64, from: Option<u8>, to: Option<u8>| {
+        write_rows(&engine, |builder| {
+            builder.put_row(&build_key(1, id % 48), b"applied");
+            builder.put_row(&build_key(4 + from.unwrap_or(0), id), b"outcome");
+            from.into_iter().for_each(|family| builder.delete_row(&build_key(family, id)));
+            to.into_iter().for_each(|family| builder.put_row(&build_key(family, id), &value));
+        })
+    };
+    for &id in &ids {
+        move_value(id, None, Some(2));
+        finish_background_work(&engine).unwrap();
+    }
+    let (mut deleted_count, mut acknowledged_count, mut refused_count) = (0, 0, 0);
+    let credit_bytes = Cell::new(0);
+    let pace = &mut |size_bytes: usize| {
+        credit_bytes.set(credit_bytes.get() - size_bytes.max(MIN_COST_BYTES) as i64);
+        Ok(())
+    };
+    for step in 1..1000 {
+        let end = deleted_count.min(acknowledged_count + 2);
+        ids[acknowledged_count..end].iter().for_each(|&id| move_value(id, Some(3), None));
+        acknowledged_count = end;
+        if measure_used_bytes(&fs) + EXHAUSTED_BYTES < DISK_BYTES {
+            let end = ROW_COUNT.min(deleted_count + if step < 5 { 8 } else { 2 });
+            ids[deleted_count..end].iter().for_each(|&id| move_value(id, Some(2), Some(3)));
+            deleted_count = end;
+        } else if deleted_count < ROW_COUNT {
+            refused_count += 1;
+        }
+        if step % 20 == 0 {
+            engine.request_early_flush().unwrap();
+        }
+        credit_bytes.set(credit_bytes.get().min(0) + BUDGET_BYTES_PER_STEP);
+        while engine.run_flush(pace).unwrap() || credit_bytes.get() > 0 && engine.run_merge(pace).unwrap() {}
+        if acknowledged_count == ROW_COUNT && measure_used_bytes(&fs) < DISK_BYTES / 4 {
+            return refused_count;
+        }
+    }
+    panic!("{} bytes remain after {deleted_count} deletes", measure_used_bytes(&fs));
+}
+
+/// The blocks of each flush span most partitions, and have no row in them.
+#[test]
+fn reclaim_space_during_a_mass_delete_of_large_rows() {
+    run_seeds(8, |random| {
+        let step_count = count_refused_steps_of_mass_delete(random);
+        assert!(step_count < 50, "deletes had no space for {step_count} steps");
+    });
+}
+
+/// journal/large-blocks-delay-merges.md has the cause.
+#[test]
+#[should_panic(expected = "deletes had no space")]
+fn known_issue_refuse_deletes_that_outrun_merges() {
+    let step_count = count_refused_steps_of_mass_delete(&mut SmallRng::seed_from_u64(0));
+    assert!(step_count == 0, "deletes had no space for {step_count} steps");
 }
