@@ -10,3 +10,12 @@ limit. The script now also sends 230 entries in 851 requests, the most that fit.
 `recovery-low-memory.toml`.
 
 In one run on a busy machine, no node was killed, the largest had 245 MiB, and 7 of 2.6 million operations failed. Its target of a p99 of 50 ms was missed.
+
+## The deadline of the deletes of the largest records
+
+When its script became `stay_within_memory_limit_under_deletes_of_the_largest_records`, a deadline of 120 s for all deletes became one for each batch that deletes any. A model-run review found that.
+
+It hid no hang, but the test was slow because of a bug: [merges read each large block once per partition](large-blocks-delay-merges.md). In one run each on a busy machine, the deletes took 40 s
+and each node read 6 GB before that fix, and 25 s and 3 GB after it.
+
+The deadline of 120 s is back. It counts the time without the machine's I/O stalls, and without the share for which the nodes' threads have waited for a core. On an idle machine, that is nearly the elapsed time.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
@@ -38,6 +39,48 @@ fn assert_memory_limit(cluster: &DevCluster, memory_mib: usize) {
     for node in &cluster.nodes {
         let peak_mib = read_peak_memory_mib(node.pid);
         assert!(peak_mib < memory_mib, "node {} used {peak_mib} MiB; memory_mib is {memory_mib}", node.id);
+    }
+}
+
+/// The clocks from which the time that nodes would take on an idle machine is estimated.
+struct LoadSample {
+    time: Instant,
+    /// Of the nodes' threads.
+    running_time: Duration,
+    runnable_time: Duration,
+    /// Of the machine. It stays zero without pressure stall information.
+    io_stall_time: Duration,
+}
+
+impl LoadSample {
+    fn read_sample(cluster: &DevCluster) -> LoadSample {
+        let (mut running_ns, mut waiting_ns) = (0, 0);
+        for task in
+            cluster.nodes.iter().flat_map(|node| fs::read_dir(format!("/proc/{}/task", node.pid)).unwrap())
+        {
+            let text = fs::read_to_string(task.unwrap().path().join("schedstat")).unwrap_or_default();
+            let mut fields = text.split_whitespace().map(|field| field.parse::<u64>().unwrap());
+            running_ns += fields.next().unwrap_or(0);
+            waiting_ns += fields.next().unwrap_or(0);
+        }
+        let pressure = fs::read_to_string("/proc/pressure/io").unwrap_or_default();
+        let io_stall_us =
+            pressure.split_whitespace().find_map(|field| field.strip_prefix("total=")?.parse().ok());
+        LoadSample {
+            time: Instant::now(),
+            running_time: Duration::from_nanos(running_ns),
+            runnable_time: Duration::from_nanos(running_ns + waiting_ns),
+            io_stall_time: Duration::from_micros(io_stall_us.unwrap_or(0)),
+        }
+    }
+
+    /// Returns the time since `start`, without the stalls of the disks and the share of waits for a core.
+    fn estimate_unloaded_time(&self, start: &LoadSample) -> Duration {
+        let running_time = self.running_time.saturating_sub(start.running_time);
+        let runnable_time = self.runnable_time.saturating_sub(start.runnable_time);
+        let elapsed_time = (self.time - start.time).saturating_sub(self.io_stall_time - start.io_stall_time);
+        // `min` turns the NaN of a kernel without `schedstat` into 1.
+        elapsed_time.mul_f64(running_time.div_duration_f64(runnable_time).min(1.0))
     }
 }
 
@@ -125,6 +168,7 @@ fn stay_within_memory_limit_under_deletes_of_the_largest_records() {
         wait_until(|| client.put_object(&bucket, &key, content.clone()).check_success());
         requests.push(json!({ "bucket": bucket, "key": key }));
     }
+    let start = LoadSample::read_sample(&cluster);
     // Each wait is for progress, because a batch deletes only as many records as the budgets allow.
     while !requests.is_empty() {
         let initial_count = requests.len();
@@ -136,6 +180,12 @@ fn stay_within_memory_limit_under_deletes_of_the_largest_records() {
             requests.retain(|_| results.next().unwrap().get("error").is_some());
             if requests.len() < initial_count { Ok(()) } else { Err(body.to_string()) }
         });
+        let unloaded_time = LoadSample::read_sample(&cluster).estimate_unloaded_time(&start);
+        assert!(
+            unloaded_time < Duration::from_secs(120),
+            "the deletes have taken {unloaded_time:?} apart from the machine's load, and {} remain",
+            requests.len()
+        );
     }
     assert_memory_limit(&cluster, MEMORY_MIB);
 }
