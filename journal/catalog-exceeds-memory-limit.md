@@ -12,9 +12,13 @@
 
 **Cost.** `create_bucket` and `import` get `invalid_argument` beyond 16,384 names at 128 MiB, 114,688 at 512 MiB and 245,760 at 1 GiB. The names of deleted buckets count, because their entries keep their versions from repeating.
 
-**Limits.** The share overlaps the other budgets, so a full catalog and an overload together can still exceed the limit. A node with less memory than the leader is not protected, nor is a catalog that is already larger
-(`known_issue_exceed_catalog_memory_of_a_node_with_a_lower_limit`). The controller does not know the other nodes' limits.
+**Smaller nodes.** At first the limit was only the leader's. From cluster version 6 on, a node whose catalog has half of its own limit reports that limit with each measurement, and the
+controller applies the lowest. A limit stays while its node is down, and ends after three measurements without it. It is not replicated, so a new leader lacks it until the node reports.
+
+**Limits.** The share overlaps the other budgets, so a full catalog and an overload together can still exceed the limit. A catalog that is already larger stays so, and the node logs a warning
+(`known_issue_exceed_catalog_memory_that_is_lowered_below_the_existing_names`). No name can be removed. Refusing the start was rejected: it would stop every node of a cluster in which 0.2.0 created more names, and
+a node that exceeds this share usually still runs.
 
 **Follow-up.** A model-run review found that the error named no remedy, and omitted that deleted buckets count, so an operator would delete buckets in vain. It now names both.
 
-**Test.** `refuse_only_new_names_beyond_the_memory_of_the_catalog`.
+**Tests.** `refuse_only_new_names_beyond_the_memory_of_the_catalog`, `refuse_new_bucket_names_beyond_the_memory_of_the_smallest_node`.

@@ -1,4 +1,4 @@
-# The catalog is outside the memory budgets (open)
+# The catalog was outside the memory budgets
 
 **Found by** a model-run test of the limits, beside [the listings of buckets](bucket-listings-exceed-memory.md).
 
@@ -6,6 +6,4 @@
 
 **Cause.** Every node holds the whole catalog in memory, and no budget is charged for it.
 
-**Not fixed.** No fix was tried.
-
-**Test.** None. Exceeding the lowest limit takes a number of buckets of that order on real processes.
+**Fix.** The controller [limits the number of names](catalog-exceeds-memory-limit.md).

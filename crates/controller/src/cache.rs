@@ -50,6 +50,10 @@ impl CatalogCache {
         self.version
     }
 
+    pub fn get_name_count(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn get_entry(&self, name: &str) -> Option<&CatalogEntry> {
         self.entries.get(name).map(Arc::as_ref)
     }

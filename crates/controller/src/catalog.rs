@@ -11,7 +11,7 @@ use zonemeta_protocol::limits::{
 };
 use zonemeta_protocol::{
     BucketId, BucketInfo, BucketLayout, BucketOptions, CONTROLLER_COUNTS_PER_ERA, CatalogEntry,
-    DeletionPhase, ERA_SHIFT, Error, Operation, Timestamp, UsedTimes,
+    DeletionPhase, ERA_SHIFT, Error, NodeId, Operation, Timestamp, UsedTimes,
 };
 
 use crate::ControlMachine;
@@ -66,10 +66,15 @@ pub(crate) struct Catalog {
     max_name_count: Option<usize>,
 }
 
+/// Applies to every node, because any can come to lead the controller.
+pub fn compute_max_name_count(memory_bytes: usize) -> usize {
+    memory_bytes / MEMORY_BYTES_PER_NAME
+}
+
 impl ControlMachine {
     /// Refuses new bucket names once the existing ones take about `memory_bytes`.
     pub fn limit_catalog_memory(&mut self, memory_bytes: usize) {
-        self.catalog.max_name_count = Some(memory_bytes / MEMORY_BYTES_PER_NAME);
+        self.catalog.max_name_count = Some(compute_max_name_count(memory_bytes));
     }
 }
 
@@ -135,6 +140,22 @@ impl Catalog {
         collect_page(names.map(|name| &self.entries[name]))
     }
 
+    /// `reported_limit` is the lowest that a node has reported.
+    pub fn check_name_limit(&self, name: &str, reported_limit: Option<(usize, NodeId)>) -> Result<(), Error> {
+        let name_count = self.entries.len();
+        let (max_count, owner) = match (reported_limit, self.max_name_count) {
+            _ if self.entries.contains_key(name) => return Ok(()),
+            (Some((count, node_id)), _) if name_count >= count => (count, format!("node {node_id}")),
+            (_, Some(count)) if name_count >= count => (count, "the controller's leader".to_owned()),
+            _ => return Ok(()),
+        };
+        Err(Error::invalid_argument(format!(
+            "the catalog has {name_count} bucket names, including those of deleted buckets, and the memory of \
+             {owner} allows {max_count}; raise memory_mib on every node with such a limit, or reuse the name of a \
+             deleted bucket"
+        )))
+    }
+
     pub fn create_bucket(
         &mut self,
         name: &str,
@@ -154,16 +175,6 @@ impl Catalog {
         // An export can hold a name that only 0.1.0 accepted.
         if options.version_floor < MIN_RESTORED_VERSION_FLOOR {
             validate_new_bucket_name(name)?;
-        }
-        let name_count = self.entries.len();
-        if let Some(max_count) =
-            self.max_name_count.filter(|&count| entry.version == 0 && name_count >= count)
-        {
-            return Err(Error::invalid_argument(format!(
-                "the catalog has {name_count} bucket names, including those of deleted buckets, and the memory \
-                 of the controller's leader allows {max_count}; raise memory_mib on the controller's voters, or \
-                 reuse the name of a deleted bucket"
-            )));
         }
         self.record_legacy_imports(&mut entry);
         let parameter = format!("the count of deleted buckets named {name:?}");

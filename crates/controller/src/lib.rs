@@ -17,6 +17,6 @@ mod rows;
 mod topology;
 
 pub use cache::CatalogCache;
-pub use catalog::{MAX_DELETED_BUCKETS_PER_NAME, collect_page, is_page_full};
+pub use catalog::{MAX_DELETED_BUCKETS_PER_NAME, collect_page, compute_max_name_count, is_page_full};
 pub use machine::ControlMachine;
 pub use recovery::skip_lost_values;

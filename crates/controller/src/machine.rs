@@ -265,8 +265,14 @@ impl ControlMachine {
                 }
                 return Ok(ControlResponse::Done);
             }
+            ControlRequest::ReportCatalogLimit { node_id, max_name_count } => {
+                self.measurements.record_catalog_limit(*node_id, *max_name_count as usize);
+                return Ok(ControlResponse::Done);
+            }
             ControlRequest::GetBucket { name } => (name, None),
             ControlRequest::CreateBucket { name, stripe_count, creation_token, options } => {
+                let node_ids = self.topology.get_map().nodes.iter().map(|node| node.id);
+                catalog.check_name_limit(name, self.measurements.find_catalog_limit(node_ids))?;
                 if context.cluster_version < VERSION_6 {
                     catalog.legacy_counters = catalog.counters;
                 }

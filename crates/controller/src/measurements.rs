@@ -15,6 +15,9 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
 const SMOOTHING_TIME: Duration = Duration::from_secs(4);
 /// A controller's first samples include the failover that elected it, and have this long to fade.
 const WARM_UP_TIME: Duration = Duration::from_secs(10);
+/// A limit of the catalog ends after this many measurements of its node that do not repeat it. That of a node that is
+/// down therefore stays.
+const CATALOG_LIMIT_REPORT_COUNT: u8 = 3;
 
 #[derive(Default)]
 struct NodeMeasurement {
@@ -23,6 +26,9 @@ struct NodeMeasurement {
     reported_at: MonotonicTime,
     recovered_at: Option<MonotonicTime>,
     overloaded_until: MonotonicTime,
+    max_name_count: usize,
+    /// The measurements for which `max_name_count` still applies.
+    catalog_limit_report_count: u8,
 }
 
 struct ShardMeasurement {
@@ -104,6 +110,9 @@ impl Measurements {
         self.delayed_until = self.delayed_until.max(now + delay);
         node.report = report.node.unwrap_or(node.report);
         node.traffic = node.report.traffic.unwrap_or(node.traffic);
+        if report.node.is_some_and(|node| node.traffic.is_some()) {
+            node.catalog_limit_report_count = node.catalog_limit_report_count.saturating_sub(1);
+        }
         if was_down {
             node.recovered_at = Some(now);
         }
@@ -118,6 +127,22 @@ impl Measurements {
             });
             self.record_shard(now, delay, report.node_id, descriptor, load);
         }
+    }
+
+    pub fn record_catalog_limit(&mut self, node_id: NodeId, max_name_count: usize) {
+        if let Some(node) = self.nodes.get_mut(&node_id) {
+            (node.max_name_count, node.catalog_limit_report_count) =
+                (max_name_count, CATALOG_LIMIT_REPORT_COUNT);
+        }
+    }
+
+    /// Returns the lowest number of bucket names that one of `node_ids` has reported as its limit, and that node.
+    pub fn find_catalog_limit(&self, node_ids: impl Iterator<Item = NodeId>) -> Option<(usize, NodeId)> {
+        let find_limit = |node_id| {
+            let node = self.nodes.get(&node_id).filter(|node| node.catalog_limit_report_count > 0)?;
+            Some((node.max_name_count, node_id))
+        };
+        node_ids.filter_map(find_limit).min()
     }
 
     pub fn record_damage(&mut self, now: MonotonicTime, shard_ids: &[ShardId]) {

@@ -115,9 +115,9 @@ impl ControlRequest {
             | ControlRequest::ListBuckets { .. }
             | ControlRequest::ListChanges { .. } => Access::Read,
             ControlRequest::FenceRequest { .. } => Access::Write,
-            ControlRequest::ReportReconciliation { .. } | ControlRequest::ReportDamage { .. } => {
-                Access::Coordinate
-            }
+            ControlRequest::ReportReconciliation { .. }
+            | ControlRequest::ReportDamage { .. }
+            | ControlRequest::ReportCatalogLimit { .. } => Access::Coordinate,
             ControlRequest::CreateBucket { .. }
             | ControlRequest::BeginDeletion { .. }
             | ControlRequest::DecideDeletion { .. }

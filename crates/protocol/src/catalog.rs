@@ -188,6 +188,9 @@ pub enum ControlRequest {
     /// Returns `Done`. The node's voters of `shard_ids` have damaged rows that another voter may have. A worker repeats
     /// it every second until they are repaired. Requires [`crate::VERSION_6`].
     ReportDamage { node_id: crate::NodeId, shard_ids: Vec<crate::ShardId> },
+    /// Returns `Done`. The node has memory for `max_name_count` bucket names. It repeats this with each measurement
+    /// while its catalog has half as many. Requires [`crate::VERSION_6`].
+    ReportCatalogLimit { node_id: crate::NodeId, max_name_count: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use zonemeta_controller::CatalogCache;
+use zonemeta_controller::{CatalogCache, compute_max_name_count};
 use zonemeta_protocol::{
     CatalogEntry, ControlRequest, MonotonicTime, NodeId, Operation, RequestBody, VERSION_6,
 };
@@ -30,6 +30,7 @@ pub(super) struct CatalogCopy {
     has_unstored_changes: bool,
     write_at: MonotonicTime,
     is_writing: Arc<AtomicBool>,
+    exceeds_limit: bool,
 }
 
 impl CatalogCopy {
@@ -47,6 +48,24 @@ impl Worker {
         let is_due = self.index == 0 && self.context.now.monotonic >= self.catalog.request_at;
         if is_due && version > self.catalog.cache.get_version() {
             self.request_catalog_changes();
+        }
+    }
+
+    /// Call on worker 0 with each measurement. Below half of the limit, an idle cluster sends nothing.
+    pub(super) fn report_catalog_limit(&mut self) {
+        let name_count = self.catalog.cache.get_name_count();
+        let max_name_count = compute_max_name_count(self.node.settings.catalog_bytes);
+        if name_count > max_name_count && !std::mem::replace(&mut self.catalog.exceeds_limit, true) {
+            tracing::warn!(
+                name_count,
+                max_name_count,
+                "the bucket catalog exceeds its share of memory_mib; raise that"
+            );
+        }
+        if name_count >= max_name_count / 2 && self.context.cluster_version >= VERSION_6 {
+            let (node_id, max_name_count) = (self.context.node_id, max_name_count as u64);
+            let request = ControlRequest::ReportCatalogLimit { node_id, max_name_count };
+            self.effect_buffer.effects.push(Effect::RunOperation(request.into()));
         }
     }
 

@@ -109,6 +109,9 @@ impl Worker {
         for report in self.build_load_report(is_measuring).divide_report() {
             self.effect_buffer.effects.push(Effect::RunOperation(PlacementRequest::Report(report).into()));
         }
+        if is_measuring && self.index == 0 {
+            self.report_catalog_limit();
+        }
     }
 
     /// Names the voters that need a peer's rows, so that no drain of that peer completes. Call while there is damage.

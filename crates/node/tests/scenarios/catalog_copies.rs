@@ -2,8 +2,8 @@
 
 use zonemeta_node::Input;
 use zonemeta_protocol::{
-    CatalogEntry, ControlRequest, ControlResponse, Directives, NodeId, Operation, Output, Reply, RequestBody,
-    ShardId, ShardRequest, VERSION_6,
+    CatalogEntry, ControlRequest, ControlResponse, Directives, NodeId, Operation, Output, Rejection, Reply,
+    RequestBody, ShardId, ShardRequest, VERSION_6,
 };
 
 use crate::harness::*;
@@ -78,18 +78,56 @@ fn store_catalog_only_once_shards_reject_lost_buckets() {
     }
 }
 
+/// Restarts `node_id` with `catalog_bytes`, and passes its operations to the controller for 6 s.
+fn restart_with_catalog_memory(cluster: &mut Cluster, node_id: NodeId, catalog_bytes: usize) {
+    cluster[node_id].settings.catalog_bytes = catalog_bytes;
+    cluster[node_id].cycle_power();
+    cluster.wait_for_health();
+    for _ in 0..6 {
+        cluster[node_id].operations.clear();
+        cluster.run_for(SECOND);
+        for operation in std::mem::take(&mut cluster[node_id].operations) {
+            if let Operation::CallShard { shard_id: ShardId::CONTROLLER, request, .. } = operation {
+                _ = cluster.call_leader(ShardId::CONTROLLER, *request);
+            }
+        }
+    }
+}
+
+fn find_controller_follower(cluster: &mut Cluster) -> NodeId {
+    let leader = cluster.wait_for_leader(ShardId::CONTROLLER);
+    NODE_IDS.into_iter().find(|&node_id| node_id != leader).unwrap()
+}
+
+#[test]
+fn refuse_new_bucket_names_beyond_the_memory_of_the_smallest_node() {
+    let (mut cluster, _) = Cluster::start();
+    let small = find_controller_follower(&mut cluster);
+    restart_with_catalog_memory(&mut cluster, small, 0);
+    let (name, options) = ("photos".into(), Default::default());
+    let creation = ControlRequest::CreateBucket { name, stripe_count: 1, creation_token: 7, options };
+    let creation = ShardRequest::Control(creation);
+    for is_stopped in [false, true] {
+        if is_stopped {
+            cluster[small].power_off();
+            cluster.run_for(10 * SECOND);
+        }
+        let result = cluster.call_leader(ShardId::CONTROLLER, creation.clone());
+        let Err(Rejection::InvalidArgument(message)) = &result else { panic!("{result:?}") };
+        assert!(message.contains(&format!("node {small} allows 0")), "{message}");
+    }
+    cluster[small].power_on();
+    restart_with_catalog_memory(&mut cluster, small, usize::MAX);
+    cluster.call_leader(ShardId::CONTROLLER, creation).unwrap();
+}
+
 /// journal/catalog-exceeds-memory-limit.md has the cause.
 #[test]
 #[should_panic(expected = "the catalog has outgrown")]
-fn known_issue_exceed_catalog_memory_of_a_node_with_a_lower_limit() {
-    let (mut cluster, _) = Cluster::start();
-    let leader = cluster.wait_for_leader(ShardId::CONTROLLER);
-    let small = NODE_IDS.into_iter().find(|&node_id| node_id != leader).unwrap();
-    cluster[small].settings.catalog_bytes = 0;
-    cluster[small].cycle_power();
-    cluster.wait_for_health();
-    let (name, options) = ("photos".into(), Default::default());
-    let creation = ControlRequest::CreateBucket { name, stripe_count: 1, creation_token: 7, options };
-    let result = cluster.call_leader(ShardId::CONTROLLER, ShardRequest::Control(creation));
-    assert!(result.is_err(), "the catalog has outgrown the catalog_bytes of node {small}");
+fn known_issue_exceed_catalog_memory_that_is_lowered_below_the_existing_names() {
+    let (mut cluster, entry) = start_with_cached_bucket(VERSION_6);
+    let small = find_controller_follower(&mut cluster);
+    restart_with_catalog_memory(&mut cluster, small, 0);
+    let is_cached = get_cached_entry(&mut cluster, small) == Some(entry);
+    assert!(!is_cached, "the catalog has outgrown the catalog_bytes of node {small}");
 }
