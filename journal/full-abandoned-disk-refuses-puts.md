@@ -6,9 +6,8 @@
 
 **Fix** ([`replacement.rs`](../crates/replication/src/replica/replacement.rs)). An empty replica on a full disk stays a learner, so the other two voters take the puts.
 
-**What remains.** A replica that is complete, or was promoted before the disk became full, is a voter with a full disk. Its shard refuses puts until the abandoned data is removed. Leaving such a
-replica a learner would keep a shard on two voters for as long as a disk stays full.
+A replica that is complete, or was promoted before the disk became full, is a voter with a full disk. From cluster version 6 on, [leaders ignore that disk](full-follower-stops-shards.md).
 
 **Cost.** While the disk is full, the shard tolerates no further failure until the replica is complete. At first, such a learner also [kept the abandoned data forever](learner-keeps-abandoned-data.md).
 
-**Tests.** `accept_puts_while_an_abandoned_disk_that_is_already_full_awaits_its_snapshot`. `known_issue_refuse_puts_while_abandoned_data_fills_the_disk_of_a_voter` shows what remains, and is expected to fail.
+**Tests.** `accept_puts_while_an_abandoned_disk_that_is_already_full_awaits_its_snapshot`.

@@ -24,8 +24,7 @@ kept granting the space that they would take. A leader now subtracts a voter's u
 **Cost.** A node with less than 384 MiB of room per peer and itself sends each peer 20 more frames per second. At the level of puts, all leaders together write to it at most 3.3 margins per second: 9 MiB/s to a
 disk of 32 MiB, and 427 MiB/s from 1.5 GiB on. Each leader has an equal share, and its buckets are served in the order of arrival.
 
-**Limit.** A voter whose missed entries exceed its disk stays behind, and its shards refuse deletes until it is stopped or has more space
-(`known_issue_refuse_deletes_while_missed_entries_exceed_the_disk_of_a_voter`). Ignoring its disk would leave its shards with two copies while puts continue.
+**Limit.** A voter whose missed entries exceed its disk stays behind. At first, it also [stopped its shards](full-follower-stops-shards.md).
 
 **Tests.** In the scenarios' `full_disks.rs`: `refuse_burst_of_puts_that_exceeds_the_free_space_of_a_voter`, `count_the_entries_that_a_voter_drops_against_its_free_space` and
 `stop_catch_up_from_the_log_while_it_exceeds_the_free_space`. The simulator's `full_disks.rs` no longer paces its puts.

@@ -18,7 +18,6 @@ SCRIPT_NAMES = [
     "faults/restart_with_zone_loss",
     "faults/rate_limit_near_load",
     "storage/deletes_free_no_space",
-    "storage/row_repair_fills_disk",
 ]
 TIMEOUT_S = 300
 

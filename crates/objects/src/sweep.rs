@@ -117,7 +117,7 @@ impl ObjectMachine {
         if let Some(pass) = self.sweep.pass.as_mut().filter(|pass| pass.start_sequence <= applied) {
             pass.raise_budget(match context.disk_fullness {
                 DiskFullness::Available => SCANNED_ROWS_PER_TICK,
-                DiskFullness::Full | DiskFullness::Exhausted => FULL_DISK_SCANNED_ROWS_PER_TICK,
+                _ => FULL_DISK_SCANNED_ROWS_PER_TICK,
             });
             pass.start_step(context, horizon_ms);
         }

@@ -27,6 +27,10 @@ pub struct SpaceLimits {
     backlogs: Mutex<BTreeMap<usize, BTreeMap<NodeId, usize>>>,
     /// What the local disk can take of the entries that no grant covers.
     catch_up_bytes: AtomicU64,
+    /// The rate at which each worker may fetch damaged rows.
+    row_repair_bytes_per_second: AtomicU64,
+    /// Whether a local voter has refused entries or a snapshot for lack of space.
+    has_shortage: AtomicBool,
 }
 
 impl Default for SpaceLimits {
@@ -36,6 +40,8 @@ impl Default for SpaceLimits {
             has_grants: false.into(),
             backlogs: Mutex::default(),
             catch_up_bytes: u64::MAX.into(),
+            row_repair_bytes_per_second: u64::MAX.into(),
+            has_shortage: false.into(),
         }
     }
 }
@@ -92,6 +98,23 @@ impl SpaceLimits {
     pub(crate) fn reserve_catch_up_bytes(&self, size_bytes: usize) -> bool {
         let subtract = |remaining_bytes: u64| remaining_bytes.checked_sub(size_bytes as u64);
         self.catch_up_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract).is_ok()
+    }
+
+    pub fn set_row_repair_rate(&self, bytes_per_second: u64) {
+        self.row_repair_bytes_per_second.store(bytes_per_second, Ordering::Relaxed);
+    }
+
+    pub fn get_row_repair_rate(&self) -> u64 {
+        self.row_repair_bytes_per_second.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn record_shortage(&self) {
+        self.has_shortage.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether there was a shortage since the previous call.
+    pub fn take_shortage(&self) -> bool {
+        self.has_shortage.swap(false, Ordering::Relaxed)
     }
 }
 

@@ -40,7 +40,9 @@ impl Worker {
             pressure => (1.0 - pressure / MAX_FETCH_PRESSURE).clamp(MIN_FETCH_SHARE, 1.0),
         };
         let bytes_per_second = MAX_FETCH_BYTES_PER_SECOND.min(self.context.repair.max_bytes_per_second);
-        let tick_bytes = (bytes_per_second as f64 * share * HEARTBEAT_INTERVAL.as_secs_f64()) as i64;
+        let bytes_per_second =
+            (bytes_per_second as f64 * share).min(self.context.space_limits.get_row_repair_rate() as f64);
+        let tick_bytes = (bytes_per_second * HEARTBEAT_INTERVAL.as_secs_f64()) as i64;
         self.damage.credit_bytes = self.damage.credit_bytes.min(0) + tick_bytes;
         let is_due = self.damage.span_count > 0 || self.damage.check_at <= self.context.now.monotonic;
         if is_due { self.repair_damaged_spans() } else { Ok(()) }

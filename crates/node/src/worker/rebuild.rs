@@ -76,6 +76,12 @@ impl Rebuild {
         self.lock_progress().is_some()
     }
 
+    /// Whether the disk holds abandoned data that the rebuild still needs.
+    pub fn keeps_abandoned_data(&self) -> bool {
+        self.abandonment_map.is_some()
+            && self.lock_progress().as_ref().is_some_and(|progress| !progress.removes_abandoned_data)
+    }
+
     fn lock_progress(&self) -> MutexGuard<'_, Option<Progress>> {
         self.progress.lock().expect("a panic aborts the process")
     }

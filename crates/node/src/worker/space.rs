@@ -25,6 +25,11 @@ const OUTSTANDING_GRANT_COUNT: u64 = 3;
 const MAX_GRANT_BYTES: u64 = 64 << 20;
 /// Standbys and tails stop at this fraction of the usable space that remains, which the rebuild and other shards' puts need.
 const ARCHIVE_DIVISOR: u64 = 3;
+/// Repaired rows exist beside the rows that they replace until a merge. Per second, a repair may take this fraction of
+/// the usable space.
+const ROW_REPAIR_DIVISOR: u64 = 4;
+/// It always takes this fraction of a margin, because some merges wait for its end.
+const MIN_ROW_REPAIR_DIVISOR: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct SpaceState {
@@ -92,14 +97,17 @@ impl Worker {
             .space_limits
             .set_catch_up_bytes(free_bytes.saturating_sub(merge_reserve_bytes + margin_bytes) / 2);
         self.space.usable_bytes = free_bytes.saturating_sub(min_free_bytes);
+        let repair_bytes =
+            (self.space.usable_bytes / ROW_REPAIR_DIVISOR).max(margin_bytes / MIN_ROW_REPAIR_DIVISOR);
+        self.context.space_limits.set_row_repair_rate(repair_bytes / self.node.settings.worker_count as u64);
         let archive_bytes = engine.estimate_size_bytes(&[STANDBY_ARCHIVE_FAMILY], &[TAIL_ARCHIVE_FAMILY + 1]);
         let are_archives_full = archive_bytes > self.space.usable_bytes / ARCHIVE_DIVISOR;
         self.node.checkpoints.are_archives_full.store(are_archives_full, Ordering::Relaxed);
-        let fullness = match free_bytes {
+        let fullness = self.add_repair_state(match free_bytes {
             _ if free_bytes < exhausted_bytes => DiskFullness::Exhausted,
             _ if free_bytes < min_free_bytes => DiskFullness::Full,
             _ => DiskFullness::Available,
-        };
+        });
         match fullness {
             _ if fullness == self.space.fullness => {}
             DiskFullness::Available => tracing::info!(free_bytes, "the disk has room for puts again"),
@@ -109,10 +117,29 @@ impl Worker {
             DiskFullness::Exhausted => {
                 tracing::warn!(free_bytes, exhausted_bytes, "the disk is full; refusing deletes too")
             }
+            DiskFullness::FullDuringRepair | DiskFullness::ExhaustedDuringRepair => tracing::warn!(
+                free_bytes,
+                "the disk has no room for this node's repair; its replicas fall behind while two other voters run"
+            ),
         }
         self.space.fullness = fullness;
         if log_bytes > self.space.measured_log_bytes + margin_bytes / 4 {
             self.measure_disk_space();
+        }
+    }
+
+    /// A shortage counts for as long as the disk stays exhausted.
+    fn add_repair_state(&self, level: DiskFullness) -> DiskFullness {
+        let has_shortage = self.context.space_limits.take_shortage()
+            || self.space.fullness == DiskFullness::ExhaustedDuringRepair;
+        let keeps_abandoned_data = || self.node.rebuild.keeps_abandoned_data();
+        match level {
+            _ if self.context.cluster_version < VERSION_6 => level,
+            DiskFullness::Full if keeps_abandoned_data() => DiskFullness::FullDuringRepair,
+            DiskFullness::Exhausted if has_shortage || keeps_abandoned_data() => {
+                DiskFullness::ExhaustedDuringRepair
+            }
+            _ => level,
         }
     }
 

@@ -1,6 +1,11 @@
 //! Writes that exceed the free space of a voter's disk.
 
-use zonemeta_protocol::{Location, Mutation, NodeId, ObjectContent, Rejection, ShardRequest};
+use std::time::Duration;
+
+use zonemeta_protocol::{
+    Location, Mutation, NodeId, ObjectContent, Rejection, ShardId, ShardRequest, VERSION_6,
+};
+use zonemeta_replication::row_keys;
 use zonemeta_storage::FileSystem;
 use zonemeta_storage::memory::EngineFaults;
 
@@ -62,6 +67,14 @@ fn count_the_entries_that_a_voter_drops_against_its_free_space() {
     assert!((1..PUT_COUNT / 4).contains(&committed_count), "{committed_count} of {PUT_COUNT} puts committed");
 }
 
+fn restart_with_one_free_mib(cluster: &mut Cluster, small: NodeId) {
+    // The engine of these tests takes no disk space, so the log alone must exceed the free space.
+    let space = cluster[small].disk.fs.get_space("/data".as_ref()).unwrap();
+    cluster[small].disk.fs.set_capacity(space.total_bytes - space.available_bytes + (1 << 20));
+    cluster[small].power_on();
+    cluster.run_for(10 * SECOND);
+}
+
 /// Returns the restarted node, whose missed entries exceed its free space.
 fn start_catch_up_that_exceeds_the_free_space() -> (Cluster, NodeId) {
     let (mut cluster, small) = start_with_small_disk();
@@ -72,11 +85,7 @@ fn start_catch_up_that_exceeds_the_free_space() -> (Cluster, NodeId) {
         cluster.run_for(20 * MILLISECOND);
     }
     cluster.put_value(SHARD, "key", 2);
-    // The engine of these tests takes no disk space, so the log alone must exceed the free space.
-    let space = cluster[small].disk.fs.get_space("/data".as_ref()).unwrap();
-    cluster[small].disk.fs.set_capacity(space.total_bytes - space.available_bytes + (1 << 20));
-    cluster[small].power_on();
-    cluster.run_for(10 * SECOND);
+    restart_with_one_free_mib(&mut cluster, small);
     (cluster, small)
 }
 
@@ -88,22 +97,68 @@ fn stop_catch_up_from_the_log_while_it_exceeds_the_free_space() {
     cluster.assert_recovery();
 }
 
-/// journal/write-burst-fills-small-disk.md has the cause.
-#[test]
-#[should_panic(expected = "the shard refused a delete")]
-fn known_issue_refuse_deletes_while_missed_entries_exceed_the_disk_of_a_voter() {
-    let (mut cluster, _) = start_catch_up_that_exceeds_the_free_space();
-    let mut write = cluster.build_put(SHARD, "key", 3);
+fn call_delete(cluster: &mut Cluster, shard_id: ShardId) -> Result<(), Rejection> {
+    let mut write = cluster.build_put(shard_id, "deleted", 3);
     write.mutation = Mutation::Delete;
-    let result = cluster.call_leader(SHARD, ShardRequest::Write(write));
-    assert!(result != Err(Rejection::InsufficientStorage), "the shard refused a delete");
+    cluster.call_leader(shard_id, ShardRequest::Write(write)).map(drop)
 }
 
-/// The replica was promoted before its disk became full. journal/full-abandoned-disk-refuses-puts.md has the argument.
 #[test]
-#[should_panic(expected = "the shard refused a put")]
-fn known_issue_refuse_puts_while_abandoned_data_fills_the_disk_of_a_voter() {
-    let (mut cluster, [leader, _, third]) = Cluster::start_with(0, force_snapshots);
+fn accept_writes_while_missed_entries_exceed_the_disk_of_a_voter() {
+    let (mut cluster, small) = start_catch_up_that_exceeds_the_free_space();
+    for shard_id in Vec::from_iter(cluster.get_map().shards.iter().map(|shard| shard.id)) {
+        assert_eq!(call_delete(&mut cluster, shard_id), Ok(()), "shard {shard_id} refused a delete");
+    }
+    for key_index in 0..PUT_COUNT {
+        let put = submit_large_put(&mut cluster, key_index);
+        assert_eq!(cluster.wait_for_response(put).map(drop), Ok(()), "put {key_index} failed");
+    }
+    assert_eq!(cluster[small].exit_error, None, "the puts stopped node {small}");
+    cluster[small].disk.fs.set_capacity(1 << 40);
+    cluster.assert_recovery();
+}
+
+/// The small node leads shards that have missed nothing, and must not log their later entries.
+#[test]
+fn accept_puts_in_every_shard_of_a_node_that_the_missed_entries_of_one_have_filled() {
+    let (mut cluster, small) = start_with_small_disk();
+    let shard_count = cluster.get_map().shards.len();
+    cluster[small].power_off();
+    cluster.run_for(2 * SECOND);
+    for index in 0..16 {
+        let put = submit_large_put(&mut cluster, index * shard_count);
+        cluster.wait_for_response(put).unwrap();
+    }
+    restart_with_one_free_mib(&mut cluster, small);
+    for key_index in 0..PUT_COUNT {
+        let put = submit_large_put(&mut cluster, key_index);
+        assert_eq!(cluster.wait_for_response(put).map(drop), Ok(()), "put {key_index} failed");
+    }
+    assert_eq!(cluster[small].exit_error, None, "the puts stopped node {small}");
+    cluster[small].disk.fs.set_capacity(1 << 40);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn refuse_writes_by_the_disk_of_a_blocked_voter_that_the_quorum_needs() {
+    let (mut cluster, small) = start_catch_up_that_exceeds_the_free_space();
+    let leader = cluster.wait_for_leader(SHARD);
+    let other = NODE_IDS.into_iter().find(|id| ![leader, small].contains(id)).unwrap();
+    cluster[other].power_off();
+    cluster.run_for(3 * SECOND);
+    assert_eq!(call_delete(&mut cluster, SHARD), Err(Rejection::InsufficientStorage));
+    assert_eq!(cluster[small].exit_error, None);
+    cluster[other].power_on();
+    cluster[small].disk.fs.set_capacity(1 << 40);
+    cluster.assert_recovery();
+}
+
+/// The replica was promoted before its disk became full.
+fn put_while_abandoned_data_fills_the_disk_of_a_voter(cluster_version: u32) {
+    let (mut cluster, [leader, _, third]) = Cluster::start_with(0, |settings| {
+        force_snapshots(settings);
+        settings.initial_cluster_version = cluster_version;
+    });
     cluster.put_values(SHARD, 30, 1);
     let rule = cluster.network.hold_messages(SHARD, Kind::SnapshotOffer);
     cluster[third].get_node().unwrap().disk.abandon().unwrap();
@@ -117,5 +172,45 @@ fn known_issue_refuse_puts_while_abandoned_data_fills_the_disk_of_a_voter() {
     cluster.network.remove_rule(rule);
     cluster[third].disk.fs.set_capacity(u64::MAX);
     cluster.assert_recovery();
-    assert!(result != Err(Rejection::InsufficientStorage), "the shard refused a put");
+    assert_eq!(result.map(drop), Ok(()), "the shard refused a put");
+}
+
+#[test]
+fn accept_puts_while_abandoned_data_fills_the_disk_of_a_voter() {
+    put_while_abandoned_data_fills_the_disk_of_a_voter(VERSION_6);
+}
+
+/// A node of 0.2.0 could not decode the heartbeat that reports a blocked repair.
+#[test]
+#[should_panic(expected = "the shard refused a put")]
+fn known_issue_refuse_puts_while_abandoned_data_fills_a_disk_before_the_upgrade() {
+    put_while_abandoned_data_fills_the_disk_of_a_voter(VERSION_6 - 1);
+}
+
+/// Returns the time in which a node with a disk of `disk_bytes` fetches 4 MiB of damaged rows.
+fn measure_row_repair(disk_bytes: u64) -> Duration {
+    let (mut cluster, small) = start_with_small_disk();
+    let shard_count = cluster.get_map().shards.len();
+    for index in 0..16 {
+        let put = submit_large_put(&mut cluster, index * shard_count);
+        cluster.wait_for_response(put).unwrap();
+        cluster.run_for(100 * MILLISECOND);
+    }
+    cluster[small].disk.fs.set_capacity(disk_bytes);
+    cluster.run_for(2 * SECOND);
+    let engine = cluster[small].get_node().unwrap().engine.clone();
+    for span in row_keys::iter_position_spans(&cluster.get_map().shards[0].range) {
+        cluster[small].disk.engines.borrow().values().for_each(|engine| engine.damage_span(span.clone()));
+    }
+    cluster.wait_until("the rows are repaired", |_| engine.list_damaged_spans().is_empty())
+}
+
+/// The rows that a repair replaces keep their space until a merge.
+#[test]
+fn slow_row_repair_without_stopping_it_while_free_space_is_short() {
+    let [short_time, ample_time] = [8 << 20, 1 << 40].map(measure_row_repair);
+    assert!(
+        short_time > 2 * ample_time,
+        "the repair took {short_time:?}, and {ample_time:?} with ample space"
+    );
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use zonemeta_liveness::DiskCondition;
-use zonemeta_protocol::NodeId;
+use zonemeta_liveness::{DiskCondition, PeerView};
+use zonemeta_protocol::{DiskFullness, NodeId};
 
 use super::Replica;
 use crate::ReplicaContext;
@@ -33,9 +33,33 @@ impl ReplicaContext {
 }
 
 impl Replica {
-    /// Subtracts `size_bytes` from the space grants of this node and the live voters, and returns the smallest rest.
+    /// Whether this replica leads, and admits writes that the disk of `peer` has no room for. Its voter drops them and
+    /// falls behind, as if it were down. That needs a current quorum of other voters whose repair is not blocked.
+    pub(super) fn is_disk_ignored(&self, context: &ReplicaContext, peer: &PeerView) -> bool {
+        let is_blocked = |peer: &PeerView| peer.disk.fullness.is_repair_blocked();
+        is_blocked(peer)
+            && self.header.membership.find_voter_majority_value(|member| {
+                member.id == self.header.replica_id
+                    || self.is_follower_current(member)
+                        && Self::is_member_reliable(context, member)
+                        && !Self::find_live_member(context, member).is_some_and(is_blocked)
+            })
+    }
+
+    /// Iterates over the other voters whose disks limit this leader's writes.
+    fn iter_limiting_voters<'a>(&'a self, context: &'a ReplicaContext) -> impl Iterator<Item = &'a PeerView> {
+        self.iter_live_voters(context).filter(|peer| !self.is_disk_ignored(context, peer))
+    }
+
+    pub fn find_disk_fullness(&self, context: &ReplicaContext) -> DiskFullness {
+        self.iter_limiting_voters(context)
+            .map(|peer| peer.disk.fullness.get_level())
+            .fold(context.view.disk.fullness.get_level(), Ord::max)
+    }
+
+    /// Subtracts `size_bytes` from the space grants of this node and the limiting voters, and returns the smallest rest.
     pub fn charge_space_grants(&self, context: &ReplicaContext, size_bytes: usize) -> usize {
-        let node_ids = self.iter_live_voters(context).map(|peer| peer.node_id).chain([context.node_id]);
+        let node_ids = self.iter_limiting_voters(context).map(|peer| peer.node_id).chain([context.node_id]);
         context.space_limits.charge_grants(node_ids, size_bytes)
     }
 
@@ -62,11 +86,24 @@ impl Replica {
         if context.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE {
             return false;
         }
+        let (size_bytes, fullness) = (message.estimate_entry_bytes(), context.view.disk.fullness);
+        let reserve_space = || context.space_limits.reserve_catch_up_bytes(size_bytes);
+        if !self.raft.is_voter() {
+            return reserve_space();
+        }
+        // No commit waits for a paced append, and its leader may ignore this disk. Beside abandoned data, the space
+        // stays for the snapshots that other shards need.
+        if message.is_paced && fullness.is_repair_blocked() {
+            return fullness == DiskFullness::ExhaustedDuringRepair && reserve_space();
+        }
         // No grant covers the entries that a voter has missed, or those of a replica that does not vote. A voter still
         // takes short appends, which lets it rejoin after a restart. Of two consecutive ones in a backlog, one is long.
-        let size_bytes = message.estimate_entry_bytes();
         let is_backlog = message.index < message.commit_index && size_bytes as u64 > MAX_APPEND_BYTES / 2;
-        !is_backlog && self.raft.is_voter() || context.space_limits.reserve_catch_up_bytes(size_bytes)
+        let has_space = !is_backlog || reserve_space();
+        if !has_space {
+            context.space_limits.record_shortage();
+        }
+        has_space
     }
 
     /// Returns the pressure by which this shard's writes are paced. Two thirds of a node's entries come from other

@@ -12,6 +12,8 @@ use crate::{ReplicaContext, ReplicaId};
 struct Rank {
     is_draining: bool,
     is_leaving: bool,
+    /// A leader cannot ignore its own disk.
+    is_repair_blocked: bool,
     is_lossy: bool,
     is_slow: bool,
     /// Known only for this replica, and set only while it leads. A damaged peer reports that it is repairing.
@@ -42,6 +44,7 @@ impl Replica {
         Some(Rank {
             is_draining,
             is_leaving,
+            is_repair_blocked: disk.fullness.is_repair_blocked(),
             is_damaged: is_leader && self.has_lasting_damage(context.now.monotonic),
             is_lossy,
             is_slow: disk.is_slow,

@@ -93,6 +93,9 @@ impl Replica {
             failure_count = failures.count,
             "a snapshot does not fit on the disk; postponing it"
         );
+        if self.raft.is_voter() {
+            context.space_limits.record_shortage();
+        }
         self.snapshot_receiver = None;
         context.engine.discard_staging(shard_id);
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_liveness::PeerView;
-use zonemeta_protocol::{DiskFullness, DiskId, MonotonicTime, NodeId, ReplicaStatus};
+use zonemeta_protocol::{DiskId, MonotonicTime, NodeId, ReplicaStatus};
 
 use super::Replica;
 use crate::membership::{Member, Role};
@@ -137,12 +137,6 @@ impl Replica {
             }
             _ => MedianClock { earliest_ms: 0, latest_ms: u64::MAX },
         }
-    }
-
-    pub fn find_disk_fullness(&self, context: &ReplicaContext) -> DiskFullness {
-        self.iter_live_voters(context)
-            .map(|peer| peer.disk.fullness)
-            .fold(context.view.disk.fullness, Ord::max)
     }
 
     /// Whether this replica leads, and every other voter is live and receives entries as they are proposed.

@@ -51,7 +51,11 @@ impl Replica {
             self.history.announced_index = message.replicated_index;
         }
         let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(to));
-        message.is_paced = follower.is_some_and(|follower| follower.catch_up.is_paced());
+        message.is_paced = follower.is_some_and(|follower| {
+            follower.catch_up.is_paced()
+                || Self::find_live_member(context, &follower.member)
+                    .is_some_and(|peer| self.is_disk_ignored(context, peer))
+        });
         let (shard_id, from, repair) = (self.get_shard_id(), self.header.replica_id, &mut context.repair);
         let (queue, size_bytes) = match (message.kind, &mut self.catch_up_bytes) {
             (Kind::Append, _) if message.is_paced => (&mut repair.data, message.estimate_entry_bytes()),
