@@ -65,9 +65,12 @@ class RestartFaultInjector(FaultInjector):
     async def damage_with_dead_witness(self, is_restoring: bool) -> None:
         """A node loses writes that only one other zone has seen, and restarts while that zone is down."""
         damaged_zone, stale_zone, witness_zone = self.shuffle_zones()
-        node = self.random.choice(damaged_zone)
-        stale_nodes = [other for other in damaged_zone + stale_zone if other is not node]
         status = await self.client.retry_until_definitive("get_status", {})
+        # A node whose replicas were rebuilt elsewhere in an earlier scenario has no write to lose.
+        probed_shards = [shard for shard in status.response["shards"] if shard["id"] in self.probes.targets]
+        voter_ids = {node_id for shard in probed_shards for node_id in shard["voters"]}
+        node = self.random.choice([node for node in damaged_zone if node.id in voter_ids])
+        stale_nodes = [other for other in damaged_zone + stale_zone if other is not node]
         self.stop_nodes(stale_nodes, signal.SIGKILL)
         apply_damage: Callable[[], object] = partial(disk_damage.flip_last_log_batch, node.data_directory)
         if is_restoring:
