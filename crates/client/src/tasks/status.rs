@@ -134,22 +134,17 @@ impl StatusTask {
         waiting: &[&(NodeId, ReplicaStatus)],
     ) -> ShardStatus {
         let replicas = self.survey.get_replicas(shard.id).iter();
-        let leader = replicas
+        let serving_replica = replicas
             .clone()
             .filter(|(_, replica)| replica.is_serving)
             .max_by_key(|(_, replica)| replica.term);
-        // An elected leader does not serve while its first commit waits for a repair.
-        let senders = replicas.clone().filter(|(_, replica)| replica.repair_bytes > 0);
-        let repair_source = leader.or(senders.max_by_key(|(_, replica)| replica.term));
-        let source = leader.or(replicas.max_by_key(|(_, replica)| (replica.applied_index, replica.term)));
+        let source =
+            serving_replica.or(replicas.max_by_key(|(_, replica)| (replica.applied_index, replica.term)));
         let (voters, learners) = match source {
             Some((_, replica)) => (replica.voters.clone(), replica.learners.clone()),
             None => (shard.nodes.clone(), Vec::new()),
         };
-        let (repair_bytes, repair_time_s) = repair_source
-            .filter(|(_, replica)| replica.repair_bytes > 0)
-            .map_or((0, None), |(_, replica)| (replica.repair_bytes, replica.repair_time_s));
-        let leader = leader.map(|(node_id, _)| *node_id).or_else(|| {
+        let leader = serving_replica.map(|(node_id, _)| *node_id).or_else(|| {
             shard.nodes.iter().copied().find(|&id| {
                 !self.survey.has_all_answers(id) && self.survey.followed_leaders.contains(&(shard.id, id))
             })
@@ -159,6 +154,18 @@ impl StatusTask {
                 shard.has_replica_on(*node_id) && replica.descriptor.range.contains(&shard.range.start)
             });
         let replicas = self.survey.get_replicas(shard.id).iter().chain(parents);
+        // An elected leader does not serve while its first commit waits for a repair. It repairs nothing while another
+        // member awaits a node, and a waiver ends that wait.
+        let is_repairing = |(sender_id, sender): &&(NodeId, ReplicaStatus)| {
+            let is_member = |id| sender.voters.contains(id) || sender.learners.contains(id);
+            let mut others = replicas.clone().filter(|(id, _)| id != sender_id && is_member(id));
+            sender.repair_bytes > 0 && others.all(|(_, other)| other.awaited_nodes.is_empty())
+        };
+        let senders = self.survey.get_replicas(shard.id).iter().filter(is_repairing);
+        let (repair_bytes, repair_time_s) = serving_replica
+            .or(senders.max_by_key(|(_, replica)| replica.term))
+            .filter(|(_, replica)| replica.repair_bytes > 0)
+            .map_or((0, None), |(_, replica)| (replica.repair_bytes, replica.repair_time_s));
         // A replica that is cut off from its leader takes live nodes for down.
         let awaited: BTreeSet<NodeId> = replicas
             .flat_map(|(_, replica)| replica.awaited_nodes.clone())

@@ -61,6 +61,27 @@ fn report_repair_of_elected_leader_that_does_not_serve() {
     assert_eq!((status.shards[0].leader, status.shards[0].repair_bytes), (None, 4096));
 }
 
+/// Node 1 was elected, and node 3 is down. The replica on node 2 is a member only if `member_id` is 2.
+#[test]
+fn report_no_repair_while_its_receiver_awaits_a_node() {
+    for (member_id, expected_bytes) in [(2, 0), (4, 4096)] {
+        let mut harness = Harness::new();
+        harness.submit(Operation::GetStatus);
+        while let Some(sent) = harness.wait_for_request() {
+            let replica = ReplicaStatus {
+                repair_bytes: if sent.node == 1 { 4096 } else { 0 },
+                awaited_nodes: vec![NodeId(3)],
+                ..build_replica(1, 4, false, &[1, member_id, 3])
+            };
+            let replicas = if sent.node == 3 { Vec::new() } else { vec![replica] };
+            harness.answer(&sent, Ok(Reply::Replicas { worker_count: 1, replicas, peers: Box::default() }));
+        }
+        let Output::Status(status) = harness.take_output() else { panic!("expected Status") };
+        let shard = &status.shards[0];
+        assert_eq!((shard.repair_bytes, &shard.awaited_nodes[..]), (expected_bytes, &[NodeId(3)][..]));
+    }
+}
+
 /// Node 1 never answers. Returns whether it is reported as live, and the leader of shard 1.
 fn survey_without_first_node(is_heard_by_peers: bool) -> (bool, Option<NodeId>) {
     let mut harness = Harness::new();

@@ -23,6 +23,26 @@ fn assert_writable_within_two_seconds(cluster: &mut Cluster, value: u64) {
     cluster.assert_acknowledged_values();
 }
 
+/// The status tells this wait from that for a snapshot by the awaited nodes of the returning voter.
+#[test]
+fn end_wait_of_lagging_voter_for_zone_that_failed_last_by_waiver() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start_with(0, force_snapshots);
+    cluster.put_values(SHARD, 10, 1);
+    cluster[third].power_off();
+    cluster.put_values(SHARD, 30, 2);
+    cluster.run_for(5 * SECOND);
+    cluster[successor].power_off();
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    cluster[third].power_on();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.find_leader(SHARD), None);
+    assert_eq!(cluster.find_replica(third, SHARD).unwrap().awaited_nodes, [successor]);
+    for node_id in [leader, third] {
+        cluster.send_waiver(node_id, successor).unwrap();
+    }
+    assert_writable_within_two_seconds(&mut cluster, 1);
+}
+
 #[test]
 fn commit_on_incomplete_voter_when_either_other_voter_fails() {
     for failed_index in [0, 1] {
