@@ -113,6 +113,8 @@ pub struct WorkerReport {
     /// The senders of the frames received since the previous report.
     pub senders: Vec<(NodeId, Witness)>,
     pub probes: Vec<ProbeReport>,
+    /// The highest [`crate::PeerView::probe_gap_count`] that the links to all other voters of one shard reach.
+    pub shard_gap_count: u8,
     /// The nodes that the worker's replicas need, or `None` if they are as last reported.
     pub peers: Option<BTreeSet<NodeId>>,
 }

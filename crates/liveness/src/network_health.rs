@@ -1,6 +1,7 @@
 //! Tells a fault of this node's own network from one elsewhere.
 //!
-//! A fault in another zone affects about half of a node's links, and a fault at the node all of them.
+//! A fault in another zone affects about half of a node's links, and a fault at the node all of them. A rate limit
+//! delays only the busy links. It shows when they lead to both other voters of a shard, which are in different zones.
 
 use std::time::Duration;
 
@@ -39,10 +40,17 @@ impl NetworkHealth {
         !self.has_loss && now >= self.shared_loss_until
     }
 
-    /// `gap_counts` has one element for each peer that is not silent.
-    pub fn update_loss(&mut self, now: MonotonicTime, peers: &[PeerView], gap_counts: &[u8]) {
+    /// `gap_counts` has one element for each peer that is not silent. See [`crate::WorkerReport::shard_gap_count`].
+    pub fn update_loss(
+        &mut self,
+        now: MonotonicTime,
+        peers: &[PeerView],
+        gap_counts: &[u8],
+        shard_gap_count: u8,
+    ) {
         let is_widespread = |min_count| {
-            4 * gap_counts.iter().filter(|&&count| count >= min_count).count() > 3 * gap_counts.len()
+            shard_gap_count >= min_count
+                || 4 * gap_counts.iter().filter(|&&count| count >= min_count).count() > 3 * gap_counts.len()
         };
         // The lower threshold gives hysteresis, and lets the node notice loss everywhere before any peer is lossy.
         self.has_loss = is_widespread(LOSSY_GAP_COUNT / 2);

@@ -37,6 +37,7 @@ struct WorkerHealth {
     progressed_at: Option<MonotonicTime>,
     disk: DiskCondition,
     is_needed_for_quorum: bool,
+    shard_gap_count: u8,
     reads: ReadState,
     is_overloaded: bool,
 }
@@ -142,6 +143,7 @@ impl Liveness {
             progressed_at: report.unsynced_since.or(Some(now.monotonic)),
             disk: report.disk,
             is_needed_for_quorum: report.is_needed_for_quorum,
+            shard_gap_count: report.shard_gap_count,
             reads: match report.reads {
                 ReadState::Delayed if !report.has_slow_device_reads => ReadState::Fast,
                 reads => reads,
@@ -223,7 +225,8 @@ impl Liveness {
 
     fn update_network_health(&mut self, now: MonotonicTime) {
         let gap_counts: Vec<u8> = self.peers.values().filter_map(|peer| peer.count_gaps(now)).collect();
-        self.network.update_loss(now, &self.view.peers, &gap_counts);
+        let shard_gap_count = self.workers.iter().map(|worker| worker.shard_gap_count).fold(0, u8::max);
+        self.network.update_loss(now, &self.view.peers, &gap_counts, shard_gap_count);
         self.network.update_congestion(now, &self.view.peers);
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::{MonotonicTime, NodeId};
 
+use crate::network_health::LOSSY_GAP_COUNT;
 use crate::{DiskCondition, Incarnation, ProcessorCondition, SUPPORT_DURATION, WitnessList};
 
 /// Why a node's reads have stayed slow while most peers were fast.
@@ -41,8 +42,8 @@ pub struct PeerView {
     pub queueing_delay: Duration,
     /// The queueing delay of the latest heartbeat. It shows the end of a stall while `queueing_delay` still decays.
     pub latest_delay: Duration,
-    /// Whether a worker's probes have recently been late, which heartbeats do not show.
-    pub has_late_frames: bool,
+    /// The recent delay of a worker's probes, which heartbeats do not show, as a number of gaps in the heartbeats.
+    pub probe_gap_count: u8,
     /// The epoch under which this node supports the peer. Only a later view ends it: a worker never judges
     /// its expiry by the clock, because the liveness thread may have extended it meanwhile.
     pub granted_epoch: Option<u64>,
@@ -77,6 +78,10 @@ impl PeerView {
         now - self.echoed_at < SUPPORT_DURATION
     }
 
+    pub fn has_late_frames(&self) -> bool {
+        self.probe_gap_count >= LOSSY_GAP_COUNT / 2
+    }
+
     /// Whether the peer cannot take part in commits with this node, although its frames may arrive.
     pub fn is_down(&self, now: MonotonicTime) -> bool {
         !self.is_live && now >= self.starting_until
@@ -96,7 +101,8 @@ pub struct LivenessView {
     pub read_fault: Option<ReadFault>,
     /// Whether this node is about to stop.
     pub is_draining: bool,
-    /// Whether nearly all of this node's links lose packets or delay frames, so that the fault is its own.
+    /// Whether nearly all of this node's links lose packets or delay frames, or its links to both other voters of a
+    /// shard delay frames.
     pub is_lossy: bool,
     /// Whether packets queue much longer at this node than at its peers.
     pub is_congested: bool,

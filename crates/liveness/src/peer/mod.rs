@@ -111,7 +111,7 @@ impl Peer {
             heard_at: self.detector.get_heard_time(),
             latest_delay: self.delay.get_latest_delay(),
             round_trip: self.delay.get_round_trip(),
-            has_late_frames: self.probe_gaps.0 >= LOSSY_GAP_COUNT / 2,
+            probe_gap_count: self.probe_gaps.0,
             queueing_delay: if is_live { self.delay.get_queueing_delay() } else { Duration::ZERO },
             ..self.view.clone()
         }

@@ -142,8 +142,17 @@ impl Worker {
             is_overloaded: self.requests.get_admission_filter().is_some(),
             senders: std::mem::take(&mut self.senders),
             probes,
+            shard_gap_count: self.count_shard_gaps(),
             peers,
         }));
+    }
+
+    /// Returns [`WorkerReport::shard_gap_count`]. It visits the replicas only while several links are late.
+    fn count_shard_gaps(&self) -> u8 {
+        if self.context.view.peers.iter().filter(|peer| peer.has_late_frames()).count() < 2 {
+            return 0;
+        }
+        self.iter_replicas().map(|replica| replica.count_voter_gaps(&self.context)).fold(0, u8::max)
     }
 
     /// Worker 0 persists the witnesses. Other workers write a probe, so that each notices a hung disk and a

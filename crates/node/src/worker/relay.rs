@@ -146,8 +146,8 @@ impl Worker {
             let LeaderHint::Known(leader) = shard.replica.get_leader_hint(&self.context) else { return None };
             let mut voters = shard.replica.get_descriptor().nodes.iter().filter_map(find_live_peer);
             if may_be_indirect
-                && find_live_peer(&leader).is_some_and(|peer| peer.has_late_frames)
-                && let Some(voter) = voters.find(|peer| !peer.has_late_frames)
+                && find_live_peer(&leader).is_some_and(|peer| peer.has_late_frames())
+                && let Some(voter) = voters.find(|peer| !peer.has_late_frames())
             {
                 return build_target(voter.node_id, false);
             }

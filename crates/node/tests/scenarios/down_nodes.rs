@@ -9,6 +9,7 @@ use zonemeta_protocol::{
 use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
+use crate::moves::move_to_new_node;
 
 const FAULTS: [fn(&mut Cluster, NodeId); 3] = [hang_log, drop_heartbeats, hang_flushes];
 
@@ -162,6 +163,52 @@ fn move_leaders_from_node_whose_frames_are_delayed() {
     delay_frames(&mut cluster, &[leader], 1800 * MILLISECOND);
     assert!(cluster.find_leader(SHARD).is_some_and(|node_id| node_id != leader));
     cluster.put_value(SHARD, "key", 1);
+}
+
+/// Returns the nodes of [`SHARD`]. Its leader has two further peers, for another shard.
+fn start_with_four_peers() -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, nodes) = Cluster::start();
+    let other_id = cluster.get_map().shards.iter().find(|shard| shard.id != SHARD).unwrap().id;
+    for &node_id in &nodes[1..] {
+        move_to_new_node(&mut cluster, other_id, node_id);
+    }
+    (cluster, nodes)
+}
+
+/// Delivers the frames from `senders` to `receivers` every 1.8 s, while [`SHARD`] takes writes.
+fn delay_links(cluster: &mut Cluster, senders: &[NodeId], receivers: &[NodeId]) {
+    let (senders, receivers) = (senders.to_vec(), receivers.to_vec());
+    let leader = cluster.wait_for_leader(SHARD);
+    let rule = cluster.network.hold_packets(move |header| {
+        senders.contains(&header.from) && receivers.contains(&header.to) && is_worker_frame(header)
+    });
+    for value in 0..4 {
+        cluster.submit_put(leader, SHARD, "pending", value);
+        cluster.run_for(1800 * MILLISECOND);
+        cluster.network.release_packets(rule);
+    }
+}
+
+#[test]
+fn move_leader_whose_links_to_both_followers_are_delayed_although_most_links_are_not() {
+    let (mut cluster, [leader, followers @ ..]) = start_with_four_peers();
+    delay_links(&mut cluster, &followers, &[leader]);
+    assert!(cluster.find_leader(SHARD).is_some_and(|node_id| node_id != leader));
+    cluster.put_value(SHARD, "key", 1);
+}
+
+#[test]
+fn keep_leader_while_one_link_or_every_link_of_its_shard_is_delayed() {
+    for sender_count in [1, 3] {
+        let (mut cluster, [leader, successor, third]) = start_with_four_peers();
+        let term = cluster.get_term(leader);
+        delay_links(
+            &mut cluster,
+            &[successor, third, leader][..sender_count],
+            &[leader, third, successor][..sender_count],
+        );
+        assert_eq!(cluster.get_term(successor), term, "sender_count={sender_count}");
+    }
 }
 
 #[test]

@@ -117,6 +117,15 @@ impl Replica {
         supported_until.min(context.rollback.get_unfenced_time(self.get_shard_id()))
     }
 
+    /// Returns the lowest `probe_gap_count` of the other live voters, if this replica votes. With fewer than two, the
+    /// result is 0, because a single link does not show which of its ends has the fault.
+    pub fn count_voter_gaps(&self, context: &ReplicaContext) -> u8 {
+        if !self.is_voter() || self.iter_live_voters(context).count() < 2 {
+            return 0;
+        }
+        self.iter_live_voters(context).map(|peer| peer.probe_gap_count).fold(u8::MAX, u8::min)
+    }
+
     /// Returns the longest round trip to a live voter.
     pub(super) fn estimate_round_trip(&self, context: &ReplicaContext) -> Duration {
         self.iter_live_quorum_members(context).map(|peer| peer.round_trip).max().unwrap_or_default()
