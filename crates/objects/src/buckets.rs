@@ -93,12 +93,12 @@ pub(crate) struct EmptinessCheck {
 
 impl ObjectMachine {
     /// Reads ignore a tombstone that is still in flight: the bucket is empty and still exists. A reconciliation in flight
-    /// counts, because the catalog has committed its deletions, and their names may have other buckets.
+    /// counts, because the catalog has committed its deletions. Their names may have other buckets, and a recovered shard
+    /// may have records whose deletes it has lost.
     pub(crate) fn is_deletion_applied(&self, bucket_id: BucketId) -> bool {
         let status = self.buckets.get_status(bucket_id);
         status.value.state == BucketState::Deleted
-            && (status.sequence <= self.pipeline.get_applied_sequence()
-                || self.buckets.reconciled.value.is_dead(bucket_id))
+            && status.sequence <= self.pipeline.get_applied_sequence().max(self.buckets.reconciled.sequence)
     }
 
     pub(crate) fn set_bucket_status(&mut self, layout: BucketLayout, status: BucketStatus) {

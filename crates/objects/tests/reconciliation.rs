@@ -244,6 +244,19 @@ fn reject_reads_of_deleted_bucket_while_reconciliation_is_in_flight() {
     }
 }
 
+/// The recovery has lost the record's delete and the fence. The catalog has decided the deletion, but not finished it.
+#[test]
+fn reject_reads_of_bucket_with_decided_deletion_while_reconciliation_is_in_flight() {
+    let mut shard = Shard::new();
+    shard.put_object("key", &[]);
+    recover_shard(&mut shard);
+    shard.run_ticks(2);
+    let deletions = vec![(LAYOUT, 1, Deleted)];
+    let request = Reconciliation { deletions, ..build_reconciliation_with_bucket(1, 0) };
+    shard.submit_request(ShardRequest::Reconcile(Box::new(request)));
+    assert_eq!(shard.execute_request(build_get("key")), Err(Rejection::BucketDeleted));
+}
+
 #[test]
 fn assign_revisions_above_import_that_replaced_relocated_record_after_recovery() {
     let mut shard = Shard::new();
