@@ -242,6 +242,23 @@ fn leave_relaying_follower_that_answers_only_later_requests() {
     assert!(has_left_follower, "the put waits only for node {}", relayed.node);
 }
 
+/// Node 1 has failed. Node 2 answers pings, but the worker of the shard is stuck. Each prober is a new call.
+#[test]
+fn leave_stuck_successor_while_new_calls_keep_arriving() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    let has_asked_third_voter = (0..40).any(|_| {
+        harness.submit_with_options(build_slot_read(0), Options::with_timeout(Duration::from_secs(10)));
+        harness.submit(Operation::CallNode { node_id: NodeId(2), body: Box::new(RequestBody::Ping) });
+        harness.advance_time(100);
+        harness
+            .requests
+            .drain(..)
+            .any(|sent| sent.node == 3 && matches!(sent.request.body, RequestBody::Shard(..)))
+    });
+    assert!(has_asked_third_voter, "every call waits for node 2");
+}
+
 /// The three former voters are cut off from their peers, but answer the client, so none is suspect.
 #[test]
 fn refresh_map_when_every_member_answers_without_leader() {
