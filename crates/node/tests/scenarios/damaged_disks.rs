@@ -282,6 +282,24 @@ fn fetch_no_rows_while_the_write_buffers_are_full() {
     cluster.assert_recovery();
 }
 
+/// The limit allows one chunk per second.
+#[test]
+fn charge_repair_of_small_spans_only_for_their_bytes() {
+    let (mut cluster, [.., damaged]) = Cluster::start_with(0, |settings| {
+        settings.replication.snapshot_chunk_bytes = 1 << 20;
+        settings.replication.repair_bytes_per_second = 1 << 20;
+    });
+    cluster.put_value(SHARD, "key", 1);
+    cluster.run_for(10 * SECOND);
+    for span in row_keys::iter_position_spans(&cluster.read_descriptor(SHARD).range) {
+        cluster[damaged].disk.engines.borrow().values().for_each(|engine| engine.damage_span(span.clone()));
+    }
+    assert!(list_damaged_spans(&cluster, damaged).len() > 4);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(list_damaged_spans(&cluster, damaged), []);
+    cluster.assert_recovery();
+}
+
 #[test]
 fn keep_leadership_after_replica_migrates_as_its_repair_ends() {
     let (mut cluster, [damaged, ..]) = Cluster::start_with(0, |settings| settings.worker_count = 2);

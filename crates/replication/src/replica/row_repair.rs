@@ -58,6 +58,8 @@ pub(super) struct RowRepair {
     /// Counts only rows that another voter may have.
     damaged_since: Option<MonotonicTime>,
     timeout_count: u32,
+    /// The part of a chunk that the latest stored response did not use.
+    unused_credit_bytes: usize,
     /// Advances after each failed request, so that every live member is asked.
     peer_index: usize,
     /// By damaged span, the members that have answered that they lack all of it.
@@ -147,12 +149,15 @@ impl ReplicaContext {
 impl Replica {
     /// Takes the next step for this replica's parts of `damaged_spans`. Call at each tick while there is one, and
     /// once after that. Returns the number of parts. A request needs positive `credit_bytes`, and deducts a chunk.
+    /// What its response does not use only cancels a deficit, so that it causes no burst.
     pub fn repair_rows(
         &mut self,
         context: &mut ReplicaContext,
         damaged_spans: &[KeySpan],
         credit_bytes: &mut i64,
     ) -> StorageResult<usize> {
+        let unused_bytes = std::mem::take(&mut self.row_repair.unused_credit_bytes) as i64;
+        *credit_bytes += unused_bytes.min(-*credit_bytes).max(0);
         let list_damaged_parts = |spans: &[KeySpan]| -> Vec<KeySpan> {
             let intersect =
                 |span| damaged_spans.iter().filter_map(move |damaged| intersect_spans(damaged, span));
@@ -323,6 +328,8 @@ impl Replica {
         }
         tracing::debug!(shard_id = self.get_shard_id().0, ?span, log_index = entry.index, "repaired rows");
         self.row_repair.timeout_count = 0;
+        self.row_repair.unused_credit_bytes =
+            context.settings.snapshot_chunk_bytes.saturating_sub(batch.0.len());
         context.repair.received_bytes += batch.0.len() as u64;
         context.engine.write(&[builder.take_batch()])
     }
