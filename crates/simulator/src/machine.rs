@@ -43,7 +43,7 @@ pub struct Conditions {
     pub disk_slow_until: Nanos,
     /// A process that starts before this time may see an I/O error, and report it later.
     pub disk_failing_until: Nanos,
-    /// A slow processor has postponed a worker to this time while an I/O error was expected.
+    /// A pause or a hung disk has postponed a thread to this time, or a slow processor has while an I/O error was expected.
     pub io_error_postponed_until: Nanos,
     pub powered_off_until: Nanos,
     /// For the rest of the run.

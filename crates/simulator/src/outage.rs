@@ -168,10 +168,14 @@ impl World {
         }
         self.wait_for_transfers(&leaderless_shards).map_err(|error| format!("{error}: {failure}"))?;
         self.activity.add_count("outages_with_waiver", 1);
+        self.waive_zone(zone);
+        self.wait_for_service(zone)
+    }
+
+    pub fn waive_zone(&mut self, zone: usize) {
         (0..self.machines.len())
             .filter(|&node| get_zone(node) == zone)
             .for_each(|node| self.waive_node(node));
-        self.wait_for_service(zone)
     }
 }
 

@@ -86,6 +86,38 @@ impl World {
         Ok(())
     }
 
+    fn wait_for_failover(&mut self) -> CheckResult {
+        let start_time = self.get_time();
+        let is_available = |world: &World| world.invariants.available_at > start_time + SECOND;
+        if self.run_until(start_time + FAILOVER_TIMEOUT, is_available)? {
+            return Ok(());
+        }
+        Err(format!("no service after the second failure: {}", self.describe_unhealthy_state()))
+    }
+
+    /// Returns the shards for which the loss of `failing_node` is a third failure. They serve only through their standbys,
+    /// because the link between their two remaining voters waits for `lost_zone` in a listed case.
+    fn list_shards_with_waiting_voter(
+        &self,
+        lost_zone: usize,
+        exposed: &ExposedNodes,
+        failing_node: usize,
+    ) -> Vec<ShardId> {
+        let is_lost = |&node_id: &NodeId| get_zone(get_node_index(node_id)) == lost_zone;
+        let is_waiting = |(node_id, status): &(NodeId, ReplicaStatus)| {
+            let is_link_exposed = |&peer_id: &NodeId| {
+                let (node, peer) = (get_node_index(*node_id), get_node_index(peer_id));
+                exposed.links.contains(&(node, peer)) || exposed.links.contains(&(peer, node))
+            };
+            status.voters.contains(node_id)
+                && status.awaited_nodes.iter().any(is_lost)
+                && status.voters.iter().filter(|id| !is_lost(id)).any(is_link_exposed)
+                && status.voters.iter().chain(&status.standbys).any(|&id| id == get_node_id(failing_node))
+        };
+        let shards = self.list_replicas().into_iter();
+        shards.filter(|(_, replicas)| replicas.iter().any(is_waiting)).map(|(shard_id, _)| shard_id).collect()
+    }
+
     /// Call while every shard is served without `lost_zone`.
     pub fn run_second_failure(&mut self, lost_zone: usize, exposed: &ExposedNodes) -> CheckResult {
         if !self.can_have_standbys(lost_zone) || !self.operator.is_finished() {
@@ -100,16 +132,25 @@ impl World {
                 return Err(failure);
             }
             self.activity.add_count("standbys_with_waiver", 1);
-            (0..self.machines.len())
-                .filter(|&node| get_zone(node) == lost_zone)
-                .for_each(|node| self.waive_node(node));
+            self.waive_zone(lost_zone);
             self.wait_for_standbys(&survivors)?;
         }
         let (node, start_time) = (self.random.choose_item(&survivors), self.get_time());
+        let waiting_shards = self.list_shards_with_waiting_voter(lost_zone, exposed, node);
         self.fail_survivor(node);
-        let is_available = |world: &World| world.invariants.available_at > start_time + SECOND;
-        if !self.run_until(start_time + FAILOVER_TIMEOUT, is_available)? {
-            return Err(format!("no service after the second failure: {}", self.describe_unhealthy_state()));
+        if let Err(failure) = self.wait_for_failover() {
+            let has_failed_over = |shard_id| {
+                self.invariants.served_at.get(&shard_id).is_some_and(|&time| time > start_time + SECOND)
+            };
+            let mut shard_ids =
+                self.invariants.list_shard_ids().filter(|&id| !has_failed_over(id)).peekable();
+            if shard_ids.peek().is_none() || !shard_ids.all(|id| waiting_shards.contains(&id)) {
+                return Err(failure);
+            }
+            drop(shard_ids);
+            self.activity.add_count("second_failures_with_waiver", 1);
+            self.waive_zone(lost_zone);
+            self.wait_for_failover()?;
         }
         let keys = &KEYS[..self.scenario.key_count];
         let puts = keys.iter().map(|key| self.generate_put(STABLE_BUCKET, key, Condition::None)).collect();

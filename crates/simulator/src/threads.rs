@@ -59,6 +59,11 @@ impl World {
             self.machines[node].blocked_events.push(event);
             return Ok(());
         } else if self.get_time() < resume_time {
+            // A later, shorter fault overwrites the end time, but does not reschedule this event.
+            if !matches!(event, ThreadEvent::RunLiveness) {
+                let postponed_until = &mut self.machines[node].conditions.io_error_postponed_until;
+                *postponed_until = resume_time.max(*postponed_until);
+            }
             let delay = self.random.draw_uniform(0..=MILLISECOND);
             self.schedule_thread_event(node, resume_time + delay, event);
             return Ok(());
