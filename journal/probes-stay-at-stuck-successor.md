@@ -13,4 +13,4 @@ its attempt passes that role to the newest call, which started at the stuck node
 
 **Cost.** None.
 
-**Test.** `leave_stuck_successor_while_new_calls_keep_arriving`. Without the fix, it asks only the stuck node, also if it runs for 9 s.
+**Test.** `leave_stuck_successor_while_new_calls_keep_arriving`. Without the fix, it asks only the stuck node, also if it runs for 9 s. The seed passes with the fix enabled from its last fault on.

@@ -11,4 +11,4 @@ A server with `--max-repair-mib-s 1` has the same ratio.
 
 **Cost.** None.
 
-**Test.** `charge_repair_of_small_spans_only_for_their_bytes`.
+**Test.** `charge_repair_of_small_spans_only_for_their_bytes`. With the fix, the seed finishes the repair 14 s after the faults.
