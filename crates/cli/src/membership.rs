@@ -140,6 +140,13 @@ async fn assign_node_ids(
     for host in hosts {
         let (zone, address) = (host.zone.clone(), host.format_address());
         let id = match status.nodes.iter().find(|node| node.address == address) {
+            Some(NodePlacement { id, mode: NodeMode::Decommissioning, .. }) => {
+                return Err(Error::invalid_argument(format!(
+                    "{address:?} belongs to node {id}, which is being decommissioned; expected its removal to have \
+                     finished, or `zonemeta admin resume {id}`"
+                ))
+                .into());
+            }
             Some(registered) => registered.id,
             None => match known_nodes.values().rfind(|node| node.address == address) {
                 Some(known) if can_register_node(session, known).await? => known.id,

@@ -141,6 +141,17 @@ fn refuse_to_add_node_whose_ports_overlap_those_of_another() {
     assert_eq!(list_counts(&cluster.run_admin("plan").expect_json(), "id"), [1, 2, 3]);
 }
 
+#[test]
+fn refuse_to_add_host_that_is_being_decommissioned() {
+    let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let line = format!("add-node --output-dir {} a={}", directory.path().display(), cluster.nodes[0].address);
+    // The zone has no other node, so node 1 stays registered.
+    cluster.run_admin("decommission 1 --no-wait").expect_success();
+    cluster.run_admin(&line).expect_failure(2, "being decommissioned");
+    cluster.run_admin("resume 1").expect_success();
+    assert_eq!(list_counts(&cluster.run_admin(&line).expect_json(), "id"), [1]);
+}
+
 #[tokio::test]
 async fn skip_id_of_node_that_only_the_maps_of_other_nodes_have() {
     let cluster = DevCluster::start(3);
