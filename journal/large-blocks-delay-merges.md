@@ -11,7 +11,8 @@ which combines all these partitions, and read each block twice for each of them.
 
 **Wrong guess.** That garbage merges go first and copy rows without freeing their shared tables. Six other orders of the merges for space changed nothing.
 
-**Result.** In the test, deletes have no space for about 3 s instead of 10.5 to 13.1.
+**Result.** In the test, deletes have no space for about 3 s instead of 10.5 to 13.1. On real processes, the fix halved the reads of [256 deletes of the largest records](loosened-memory-tests.md).
+It made no clear difference to the mass delete on a busy machine: in eight runs each, the longest refusal was 0.3 to 2.7 s with it, and 0.3 to 1.7 s without. In other runs, the merge threads waited for a core up to three times as long as they ran.
 
 **What remains.** A delete copies its record's locations to a garbage row, and only a merge frees either copy. Deletes that outrun merges are therefore still refused for a moment, and longer on a machine
 without spare processor time (`known_issue_refuse_deletes_that_outrun_merges`). Admitting them would take the space that those merges need.

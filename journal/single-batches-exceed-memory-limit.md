@@ -22,7 +22,7 @@ puts peak at 99 MiB. Through an outage and a rebuild under three batch writers, 
 | 1 GiB | 1 | 233 | 565 | 587 |
 | 1 GiB | 8 | 224 | 552 | 654 |
 
-These are single runs on a busy machine, before the change to merges.
+These are single runs on a busy machine, before the change to merges. A repetition at `246845d` killed no node either, and `admin verify` passed. Its rebuilds peaked at 150, 183, 598 and 596 MiB.
 
 **Cost.** A batch of over 2 MiB takes several round trips. If some of its shards are unavailable, its other writes can wait a few sixteenths of the timeout.
 
