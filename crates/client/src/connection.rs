@@ -24,6 +24,9 @@ use crate::socket::Socket;
 
 /// The core closes a silent dial earlier, after a time that follows the round trip.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
+/// Limits a connection to a node other than the expected one. Its dial may have used a stale result of the resolver, and
+/// nothing else would end it: that node answers, and the map stays the same.
+const MAX_MISMATCH_TIME: Duration = Duration::from_secs(2);
 /// A larger buffer is freed after its write.
 const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
@@ -71,6 +74,8 @@ pub(crate) struct Connection {
     capacity_bytes: usize,
     is_coalescing: bool,
     node_id: Option<NodeId>,
+    /// Set if another node has answered the dial. The first request from then on ends the connection.
+    expires_at: Option<MonotonicTime>,
     /// Whether a request that [`is_node_specific`] has been queued.
     requires_node_id: bool,
     /// The requests for which [`requires_version_6`] holds, until the next [`Connection::poll_socket`] with a socket.
@@ -103,6 +108,7 @@ impl Connection {
             socket: None,
             is_coalescing: false,
             node_id: settings.node_id,
+            expires_at: None,
             requires_node_id: false,
             versioned_requests: Vec::new(),
             waker,
@@ -123,17 +129,6 @@ impl Connection {
         }
     }
 
-    /// Another node may have taken over the address. It can serve all other requests, and may be the client's only
-    /// source of a newer map.
-    fn verify_node_id(&self, frames: &FrameSocket) -> Result<(), String> {
-        match self.node_id.zip(frames.remote_hello.node_id) {
-            Some((expected, remote)) if self.requires_node_id && remote != expected => {
-                Err(format!("the remote node_id is {remote}; expected {expected}"))
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// Returns the time for [`Connection::write_due_requests`], if that is a new one. See
     /// [`RequestPacer::compute_delay`] for `is_concurrent`.
     pub fn queue_request(
@@ -143,11 +138,9 @@ impl Connection {
         is_concurrent: bool,
         min_interval_ms: u8,
     ) -> Result<Option<MonotonicTime>, Disconnect> {
-        if is_node_specific(&request.body) {
-            self.requires_node_id = true;
-            if self.socket.as_ref().is_some_and(|socket| self.verify_node_id(&socket.frames).is_err()) {
-                return Err(Disconnect::Lost);
-            }
+        self.requires_node_id |= is_node_specific(&request.body);
+        if self.expires_at.is_some_and(|expires_at| self.requires_node_id || now >= expires_at) {
+            return Err(Disconnect::Lost);
         }
         let blocked_bytes = self.socket.as_ref().map_or(0, |socket| socket.frames.count_queued_bytes());
         let start = self.output.len();
@@ -192,7 +185,17 @@ impl Connection {
             && let Poll::Ready(result) = Pin::new(task).poll(context)
         {
             let frames = result.map_err(|error| Disconnect::NeverConnected(error.to_string()))??;
-            self.verify_node_id(&frames).map_err(Disconnect::NeverConnected)?;
+            // Another node may have taken over the address. It can serve requests for shards, and may be the
+            // client's only source of a newer map.
+            if let Some((expected, remote)) = self.node_id.zip(frames.remote_hello.node_id)
+                && remote != expected
+            {
+                if self.requires_node_id {
+                    let message = format!("the remote node_id is {remote}; expected {expected}");
+                    return Err(Disconnect::NeverConnected(message));
+                }
+                self.expires_at = Some(now + MAX_MISMATCH_TIME);
+            }
             let socket =
                 Socket::new(frames).map_err(|error| Disconnect::NeverConnected(error.to_string()))?;
             (self.dial, self.socket) = (None, Some(socket));

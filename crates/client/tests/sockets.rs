@@ -22,6 +22,8 @@ enum Behavior {
     Close,
     /// The node is down, and another one answers at its address.
     ServeAsOtherNode,
+    /// The first two connections, as an endpoint and as a node, reach another node, which has no replica.
+    ServeAfterRedial,
     /// Like release 0.2.0, closes the connection at a request of version 6.
     ServeVersion5,
 }
@@ -49,7 +51,13 @@ async fn start_nodes(behaviors: &[Behavior]) -> ClientConfig {
         let node_id = if behavior == Behavior::ServeAsOtherNode { NodeId(99) } else { node.id };
         let map = Arc::clone(&map);
         tokio::spawn(async move {
-            while let Ok((socket, _)) = listener.accept().await {
+            for index in 0.. {
+                let Ok((socket, _)) = listener.accept().await else { return };
+                let (node_id, behavior) = match behavior {
+                    Behavior::ServeAfterRedial if index < 2 => (NodeId(99), behavior),
+                    Behavior::ServeAfterRedial => (node_id, Behavior::Serve),
+                    _ => (node_id, behavior),
+                };
                 tokio::spawn(serve_connection(socket, Arc::clone(&map), node_id, behavior));
             }
         });
@@ -74,6 +82,9 @@ async fn serve_connection(
                 (RequestBody::Shard(..), Behavior::Hang) => std::future::pending().await,
                 (RequestBody::Shard(..), Behavior::Close)
                 | (RequestBody::GetOutageId { .. }, Behavior::ServeVersion5) => return Ok(()),
+                (RequestBody::Shard(..), Behavior::ServeAfterRedial) => sender
+                    .send_message(&Response::new(request.id, Err(Rejection::WrongShard(Vec::new()))))
+                    .unwrap(),
                 (RequestBody::Shard(_, ShardRequest::Get { position }), _)
                     if *position == BucketLayout::new(BucketId(1), 1).locate_key(UNANSWERED_KEY) =>
                 {
@@ -194,6 +205,12 @@ async fn send_only_routed_requests_to_other_node_at_registered_address() {
         assert_eq!(error.code, ErrorCode::RetryLater);
         assert_eq!(client.put_object(build_put(size)).await.unwrap().version, size);
     }
+}
+
+#[tokio::test]
+async fn redial_address_at_which_other_node_has_answered() {
+    let client = Client::new(start_nodes(&[Behavior::ServeAfterRedial]).await).unwrap();
+    assert_eq!(client.put_object(build_put(7)).await.unwrap().version, 7);
 }
 
 #[tokio::test]
