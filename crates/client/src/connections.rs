@@ -7,7 +7,7 @@ use std::task::Waker;
 
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{MonotonicTime, Now, Request, Response};
-use zonemeta_transport::SocketBuffers;
+use zonemeta_transport::{SocketBuffers, prefetch_addresses};
 
 use crate::client_core::ClientCore;
 use crate::connection::{Connection, ConnectionSettings};
@@ -27,6 +27,8 @@ pub(crate) struct Connections {
     /// See [`crate::Client::set_min_request_interval`].
     pub min_interval_ms: u8,
     connections: FxHashMap<ConnectionId, Box<Connection>>,
+    /// The version of the latest map whose host names have been passed to the resolver.
+    prefetched_version: Option<u64>,
     ready_queue: ReadyQueue,
     ready_ids: VecDeque<ConnectionId>,
     /// May include times that have been replaced by earlier ones.
@@ -51,11 +53,21 @@ impl Connections {
         request: &Request,
         is_concurrent: bool,
     ) {
+        self.prefetch_node_addresses(core);
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.set_coalescing(core.should_coalesce_packets());
         match connection.queue_request(now.monotonic, request, is_concurrent, self.min_interval_ms) {
             Ok(write_time) => self.write_times.extend(write_time.map(|time| Reverse((time, id)))),
             Err(disconnect) => self.end_connection(now, core, id, disconnect),
+        }
+    }
+
+    /// A failover dials new nodes, and the lost zone may have held the first name server.
+    fn prefetch_node_addresses(&mut self, core: &ClientCore) {
+        if let Some(map) = core.get_map()
+            && self.prefetched_version.replace(map.version) != Some(map.version)
+        {
+            tokio::spawn(prefetch_addresses(map.nodes.iter().map(|node| node.address.clone()).collect()));
         }
     }
 

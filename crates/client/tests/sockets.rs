@@ -7,7 +7,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_protocol::*;
-use zonemeta_transport::{TransportError, accept, create_frame_queue};
+use zonemeta_transport::{TransportError, accept, create_frame_queue, find_cached_addresses};
 
 /// Generous, because the tests check results and not speed.
 const OPTIONS: Options = Options::with_timeout(Duration::from_secs(60));
@@ -24,6 +24,8 @@ enum Behavior {
     ServeAsOtherNode,
     /// The first two connections, as an endpoint and as a node, reach another node, which has no replica.
     ServeAfterRedial,
+    /// Registered under a name that resolves without a name server, and never dialed.
+    HaveHostName,
     /// Like release 0.2.0, closes the connection at a request of version 6.
     ServeVersion5,
 }
@@ -33,7 +35,10 @@ async fn start_nodes(behaviors: &[Behavior]) -> ClientConfig {
     let (mut listeners, mut nodes) = (Vec::new(), Vec::new());
     for id in 1..=behaviors.len() as u16 {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
+        let address = match behaviors[usize::from(id) - 1] {
+            Behavior::HaveHostName => format!("127.{id}:1"),
+            _ => listener.local_addr().unwrap().to_string(),
+        };
         nodes.push(NodeInfo { id: NodeId(id), zone: format!("zone-{id}"), address });
         listeners.push(listener);
     }
@@ -211,6 +216,22 @@ async fn send_only_routed_requests_to_other_node_at_registered_address() {
 async fn redial_address_at_which_other_node_has_answered() {
     let client = Client::new(start_nodes(&[Behavior::ServeAfterRedial]).await).unwrap();
     assert_eq!(client.put_object(build_put(7)).await.unwrap().version, 7);
+}
+
+#[tokio::test]
+async fn resolve_names_of_nodes_before_they_are_dialed() {
+    let behaviors = [&[Behavior::Serve][..], &[Behavior::HaveHostName; 12]].concat();
+    let client = Client::new(start_nodes(&behaviors).await).unwrap();
+    let operation = Operation::CallNode { node_id: NodeId(1), body: Box::new(RequestBody::Ping) };
+    client.execute(operation, OPTIONS).await.unwrap();
+    // A query starts a lookup itself, so each uses another name.
+    for id in 2..=behaviors.len() {
+        tokio::time::sleep(Duration::from_millis(1 << id)).await;
+        if find_cached_addresses(&format!("127.{id}:1")).is_ok() {
+            return;
+        }
+    }
+    panic!("no name was resolved before its first query");
 }
 
 #[tokio::test]

@@ -29,7 +29,7 @@ pub use frame_socket::{FrameSocket, Received, SocketBuffers};
 pub use frame_writer::{FrameSender, FrameWriter, SendError, create_frame_queue, encode_frame};
 pub use identity::{IDENTITY_SUFFIX, Identity, NODE_SERVER_NAME, Role};
 pub use poller::{Poller, SocketEvent, Waker};
-pub use resolver::{find_cached_addresses, resolve_address};
+pub use resolver::{find_cached_addresses, prefetch_addresses, resolve_address};
 pub use tls::{TlsContext, TlsFiles};
 
 /// The largest frame that a client accepts from a node.

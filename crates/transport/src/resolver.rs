@@ -2,7 +2,7 @@
 //!
 //! The system's resolver takes 5 s or more when its first server is in a lost zone, which is longer than any dial
 //! lasts. A lookup therefore runs on a thread of its own and outlives its caller. A name that has resolved once is
-//! answered at once while it is refreshed, and keeps its addresses if the refresh fails.
+//! answered without a long wait while it is refreshed, and keeps its addresses if the refresh fails.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,12 +15,15 @@ use tokio::sync::watch;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// A name that has never resolved may belong to a host that is starting.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// Only a use refreshes a name, so its addresses can be of any age. This is far less than a client waits for a dial.
+const MAX_REFRESH_WAIT: Duration = Duration::from_millis(50);
+const PREFETCH_CONCURRENCY: usize = 32;
 /// Each name has at most one lookup, so this bounds the threads too. It is twice the largest cluster.
 const MAX_NAME_COUNT: usize = 2 * zonemeta_protocol::MAX_NODE_COUNT;
 
 static RESOLVER: Resolver = Resolver::new(|host| Ok((host, 0).to_socket_addrs()?.map(|a| a.ip()).collect()));
 
-/// Resolves `address`, a `host:port`. Waits only if no lookup of the name has finished yet.
+/// Resolves `address`, a `host:port`. Once a lookup of the name has finished, waits only briefly for the next.
 pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     RESOLVER.resolve_address(address).await
 }
@@ -28,6 +31,18 @@ pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
 /// Like [`resolve_address`], but fails with [`io::ErrorKind::WouldBlock`] instead of waiting.
 pub fn find_cached_addresses(address: &str) -> io::Result<Vec<SocketAddr>> {
     RESOLVER.find_cached_addresses(address)
+}
+
+/// Looks up the names in `addresses` that were never used, so that a later failure of the resolver delays no dial.
+pub async fn prefetch_addresses(addresses: Vec<String>) {
+    let names = addresses.iter().filter(|address| address.parse::<SocketAddr>().is_err());
+    let hosts = Vec::from_iter(names.filter_map(|address| Some(split_address(address).ok()?.0)));
+    for hosts in hosts.chunks(PREFETCH_CONCURRENCY) {
+        let new_hosts = hosts.iter().filter(|host| !RESOLVER.contains_host(host));
+        for resolution in Vec::from_iter(new_hosts.map(|host| RESOLVER.refresh_host(host))) {
+            _ = resolution.subscribe().wait_for(|resolution| resolution.result.is_some()).await;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -59,14 +74,17 @@ impl Resolver {
     }
 
     async fn resolve_address(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
-        match self.find_cached_addresses(address) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                let resolution = self.refresh_host(split_address(address)?.0);
-                _ = resolution.subscribe().wait_for(|resolution| resolution.result.is_some()).await;
-                self.find_cached_addresses(address)
-            }
-            result => result,
+        if address.parse::<SocketAddr>().is_err() {
+            let mut resolution = self.refresh_host(split_address(address)?.0).subscribe();
+            _ = resolution.wait_for(|resolution| resolution.result.is_some()).await;
+            let refresh = resolution.wait_for(|resolution| !resolution.is_running);
+            _ = tokio::time::timeout(MAX_REFRESH_WAIT, refresh).await;
         }
+        self.find_cached_addresses(address)
+    }
+
+    fn contains_host(&self, host: &str) -> bool {
+        self.resolutions.lock().expect("no holder panics").contains_key(host)
     }
 
     fn find_cached_addresses(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
@@ -143,5 +161,19 @@ mod tests {
         resolution.subscribe().wait_for(|state| !state.is_running).await.unwrap();
         assert_eq!(LOOKUP_COUNT.load(Ordering::SeqCst), 2);
         assert_eq!(resolver.find_cached_addresses("db.test:2").unwrap(), expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn wait_briefly_for_refresh_of_stale_name() {
+        let resolver = Resolver::new(|_| Ok(vec![[192, 0, 2, 1].into()]));
+        resolver.resolve_address("db.test:1").await.unwrap();
+        let resolution = resolver.refresh_host("db.test");
+        resolution.subscribe().wait_for(|state| !state.is_running).await.unwrap();
+        resolution.send_modify(|state| state.is_running = true);
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            resolution.send_modify(|state| state.finish_lookup(Ok(vec![[192, 0, 2, 2].into()])));
+        });
+        assert_eq!(resolver.resolve_address("db.test:1").await.unwrap(), ["192.0.2.2:1".parse().unwrap()]);
     }
 }
