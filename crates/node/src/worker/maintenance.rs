@@ -136,7 +136,8 @@ impl Worker {
             },
             engine_idle_time: Duration::ZERO,
             is_needed_for_quorum: self.context.view.disk.is_rejecting_writes()
-                && self.iter_replicas().any(|replica| replica.is_needed_for_quorum(&self.context)),
+                && (self.iter_replicas().any(|replica| replica.is_needed_for_quorum(&self.context))
+                    || self.standbys.is_needed_for_quorum(&self.context)),
             reads: self.effect_buffer.read_progress.get_state(now, snapshot_read_at),
             has_slow_device_reads: false,
             is_overloaded: self.requests.get_admission_filter().is_some(),

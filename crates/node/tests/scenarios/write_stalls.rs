@@ -3,6 +3,7 @@
 use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
+use crate::moves::{move_to_new_node, start_move, wait_for_move};
 use crate::standbys::wait_for_standbys;
 
 #[test]
@@ -31,5 +32,30 @@ fn serve_reads_on_second_node_whose_engine_accepts_no_write_without_standbys() {
         cluster.run_for(6 * SECOND);
     }
     assert!(cluster.is_ready(leader) && cluster.is_ready(follower));
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(1));
+}
+
+/// The quorum of the only live voter includes the standby. No voter on its node is needed.
+#[test]
+fn serve_reads_with_needed_standby_whose_engine_accepts_no_write() {
+    let (mut cluster, [leader, follower, third]) =
+        Cluster::start_with(0, |settings| settings.replication.standby_delay = 3 * SECOND);
+    let standbys = [leader, follower].map(|node_id| cluster.add_node(node_id));
+    // Another shard gives the standby's node two peers that accept writes.
+    let other_id = cluster.get_map().shards.iter().find(|shard| shard.id != SHARD).unwrap().id;
+    move_to_new_node(&mut cluster, other_id, third);
+    for (from, to) in [leader, follower].into_iter().zip(standbys) {
+        start_move(&mut cluster, other_id, from, to);
+        wait_for_move(&mut cluster, other_id, from, to);
+    }
+    let faults = EngineFaults { write_pressure: 1.5, ..Default::default() };
+    cluster[third].power_off();
+    wait_for_standbys(&mut cluster, standbys.into());
+    cluster.put_value(SHARD, "key", 1);
+    for node_id in [leader, standbys[1]] {
+        cluster[node_id].disk.set_engine_faults(faults);
+        cluster.run_for(8 * SECOND);
+    }
+    assert!(!cluster.is_ready(leader));
     assert_eq!(cluster.get_value(SHARD, "key"), Some(1));
 }

@@ -6,7 +6,7 @@ use zonemeta_liveness::PeerView;
 use zonemeta_protocol::{DiskId, MonotonicTime, NodeId, ReplicaStatus};
 
 use super::Replica;
-use crate::membership::{Member, Role};
+use crate::membership::{Member, Membership, Role};
 use crate::{MedianClock, ReplicaContext};
 
 /// A leader's node that has been silent for three heartbeats has probably failed.
@@ -91,9 +91,13 @@ impl Replica {
     pub fn is_needed_for_quorum(&self, context: &ReplicaContext) -> bool {
         let membership = &self.header.membership;
         membership.iter_voters().any(|voter| voter.id == self.header.replica_id)
-            && !membership.find_quorum_value(|member| {
-                Self::find_live_member(context, member).is_some_and(|peer| !peer.disk.is_rejecting_writes())
-            })
+            && !Self::has_writable_remote_quorum(context, membership)
+    }
+
+    pub(crate) fn has_writable_remote_quorum(context: &ReplicaContext, membership: &Membership) -> bool {
+        membership.find_quorum_value(|member| {
+            Self::find_live_member(context, member).is_some_and(|peer| !peer.disk.is_rejecting_writes())
+        })
     }
 
     /// Returns the term and the index of the last entry.

@@ -137,6 +137,11 @@ impl Standbys {
         self.by_shard.get(&shard_id).inspect(|standby| standby.write_checkpoint(context));
     }
 
+    /// Whether any standby votes, and the live members on other nodes that accept writes are no quorum of its shard.
+    pub fn is_needed_for_quorum(&self, context: &ReplicaContext) -> bool {
+        self.by_shard.values().any(|standby| standby.is_needed_for_quorum(context))
+    }
+
     /// Returns the memory that retained entries use.
     pub fn get_size_bytes(&self) -> usize {
         self.by_shard.values().map(Standby::get_size_bytes).sum()

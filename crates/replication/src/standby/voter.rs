@@ -19,7 +19,7 @@ use crate::replica::{
     find_granted_epoch,
 };
 use crate::rollback::{Bound, Configuration, LocalVoter, ReplicaKey, VoterState};
-use crate::{LogRecord, ReplicaContext, ReplicaId, ShardMessage};
+use crate::{LogRecord, Replica, ReplicaContext, ReplicaId, ShardMessage};
 
 /// A standby with entries or a survey asks whether it is removed once no leader has contacted it for this long.
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -272,6 +272,14 @@ impl Standby {
                 || !self.archive.is_empty()
                     && (context.are_archives_full || context.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE),
         }
+    }
+
+    /// See [`Replica::is_needed_for_quorum`].
+    pub(super) fn is_needed_for_quorum(&self, context: &ReplicaContext) -> bool {
+        let membership = &self.header.configuration.membership;
+        !self.is_removed()
+            && membership.are_standbys_voting()
+            && !Replica::has_writable_remote_quorum(context, membership)
     }
 
     /// Whether this standby does not vote yet, and its node may be switched off once the controller knows of no standby
