@@ -23,7 +23,7 @@ pub async fn print_status(session: &Session, arguments: &StatusArguments) -> Res
         .filter(|shard| {
             arguments.shards
                 || shard.leader.is_none()
-                || shard.voters.len() < VOTER_COUNT
+                || shard.voters.iter().filter(|id| !shard.learners.contains(id)).count() < VOTER_COUNT
                 || !shard.awaited_nodes.is_empty()
         })
         .collect();

@@ -11,7 +11,8 @@ pub fn can_rebuild_node(status: &ClusterStatus, node_id: NodeId) -> bool {
         // A voter that is being rebuilt is listed as a learner, and its tail may be the second copy of an entry.
         let is_needed =
             [&shard.voters, &shard.learners, &shard.standbys].iter().any(|ids| ids.contains(&node_id));
-        let live_count = shard.voters.iter().filter(|id| **id != node_id && is_live(id)).count();
+        let is_source = |id: &&NodeId| **id != node_id && is_live(id) && !shard.learners.contains(id);
+        let live_count = shard.voters.iter().filter(is_source).count();
         shard.leader.is_some_and(|leader| leader != node_id) && (!is_needed || live_count >= 2)
     };
     status.nodes.iter().any(|node| node.id == node_id)
@@ -55,6 +56,13 @@ mod tests {
         ] {
             assert!(!can_rebuild_node(&status, NodeId(1)), "{status:?}");
         }
+    }
+
+    #[test]
+    fn keep_unreadable_disk_beside_voter_without_rows() {
+        let mut status = build_status(Some(2), &[1, 2, 3], &[2, 3]);
+        status.controller.learners.push(NodeId(3));
+        assert!(!can_rebuild_node(&status, NodeId(1)));
     }
 
     #[test]

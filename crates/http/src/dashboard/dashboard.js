@@ -276,9 +276,10 @@ async function surveyNodes(problem) {
   const status = buildUnknownStatus(survey.nodes, problem);
   const shards = [survey.controller, ...survey.shards];
   const ledShards = Map.groupBy(shards, (shard) => shard.leader);
-  const replicas = Map.groupBy(shards.flatMap((shard) => [...shard.voters, ...shard.learners]), (id) => id);
+  const replicas = Map.groupBy(shards.flatMap((shard) => [...new Set([...shard.voters, ...shard.learners])]), (id) => id);
   const liveIds = new Set(survey.nodes.filter((node) => node.is_live).map((node) => node.id));
-  const isUnderReplicated = (shard) => shard.voters.filter((id) => liveIds.has(id)).length < VOTER_COUNT;
+  const isUnderReplicated = (shard) =>
+    shard.voters.filter((id) => liveIds.has(id) && !shard.learners.includes(id)).length < VOTER_COUNT;
   const leaderless = ledShards.get(null) ?? [];
   const addSurvey = (node) => ({
     ...node,

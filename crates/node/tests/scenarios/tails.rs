@@ -23,6 +23,28 @@ fn assert_writable_within_two_seconds(cluster: &mut Cluster, value: u64) {
     cluster.assert_acknowledged_values();
 }
 
+/// The third voter's disk is intact. It has missed the split, so its replica of the child starts without rows.
+#[test]
+fn list_voter_without_rows_as_voter_and_learner() {
+    let (mut cluster, [.., third]) = Cluster::start_with(0, force_snapshots);
+    cluster.put_values_on_both_sides(1);
+    cluster[third].power_off();
+    cluster.split_shard();
+    cluster.put_values(SHARD, 30, 2);
+    cluster.run_for(2 * SECOND);
+    cluster.network.hold_messages(CHILD, Kind::SnapshotChunk);
+    cluster[third].power_on();
+    let get_status = |cluster: &Cluster| cluster.find_replica(cluster.find_leader(CHILD)?, CHILD);
+    cluster.wait_until("the voter is listed as a learner", |cluster| {
+        get_status(cluster).is_some_and(|status| status.learners == [third])
+    });
+    assert_eq!(get_status(&cluster).unwrap().voters, NODE_IDS);
+    cluster.network.remove_all_rules();
+    cluster.wait_until("the voter has rows", |cluster| {
+        get_status(cluster).is_some_and(|status| status.learners.is_empty())
+    });
+}
+
 /// The status tells this wait from that for a snapshot by the awaited nodes of the returning voter.
 #[test]
 fn end_wait_of_lagging_voter_for_zone_that_failed_last_by_waiver() {

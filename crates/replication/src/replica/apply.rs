@@ -86,8 +86,12 @@ impl Replica {
             MembershipChange::ConfirmPromotion => {
                 self.complete_move();
                 // The voter's replica may not exist yet, and then sends no response.
-                if let Some(&voter) = self.find_rebuilding_voter() {
-                    self.record_follower_rows(voter.id, false);
+                if let Some(&voter) = self.find_rebuilding_voter()
+                    && let Some(leadership) = &mut self.leadership
+                    && let Some(follower) = leadership.find_follower_mut(voter.id)
+                {
+                    follower.has_had_rows.get_or_insert(false);
+                    follower.replaces_lost_disk = true;
                 }
                 self.header.membership.promotion.iter().map(|promotion| promotion.replaced).collect()
             }

@@ -31,6 +31,8 @@ pub(super) struct Follower {
     pub tail_grant: Option<TailGrant>,
     /// Whether the follower has had rows at any time in this term. `None` while that is unknown. Only for the status.
     pub has_had_rows: Option<bool>,
+    /// Whether this leader has confirmed its promotion before its rebuild ended. Only for the status.
+    pub replaces_lost_disk: bool,
 }
 
 /// Returns when the member's promise not to vote ends, or `None` if it is not bound to its node's latest support.
@@ -175,6 +177,7 @@ impl Replica {
                     latency: AcknowledgementLatency::default(),
                     tail_grant: None,
                     has_had_rows: None,
+                    replaces_lost_disk: false,
                 }),
             }
         }

@@ -214,7 +214,7 @@ impl Replica {
 
     /// Omits members whose disk was replaced. A replacement leaves a learner in the result until its promotion is
     /// confirmed, because only then can the shard lose another disk. Another change can force the confirmation before
-    /// the rebuild ends, so a leader also checks for the rows.
+    /// the rebuild ends, so a leader also checks for the rows. Any other voter without rows is in both lists.
     fn list_voters_and_learners(&self, context: &ReplicaContext) -> (Vec<NodeId>, Vec<NodeId>) {
         let membership = &self.header.membership;
         let move_source = membership.find_retained_move_source();
@@ -224,10 +224,14 @@ impl Replica {
                 if move_source.is_some() { member.role } else { membership.get_confirmed_role(member) };
             let follower =
                 self.leadership.as_ref().and_then(|leadership| leadership.find_follower(member.id));
-            let is_rebuilding = follower.is_some_and(|follower| follower.has_had_rows == Some(false));
-            match if is_rebuilding { Role::Learner } else { role } {
-                Role::Voter | Role::Outgoing => voters.push(member.id.get_node_id()),
-                Role::Learner | Role::Incoming | Role::Standby(_) => learners.push(member.id.get_node_id()),
+            let empty_follower = follower.filter(|follower| follower.has_had_rows == Some(false));
+            let is_voter = matches!(role, Role::Voter | Role::Outgoing)
+                && !empty_follower.is_some_and(|follower| follower.replaces_lost_disk);
+            if is_voter {
+                voters.push(member.id.get_node_id());
+            }
+            if !is_voter || empty_follower.is_some() {
+                learners.push(member.id.get_node_id());
             }
         }
         voters.sort_unstable();
