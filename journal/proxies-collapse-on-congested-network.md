@@ -1,17 +1,18 @@
-# Through proxies, a congested network serves almost nothing
+# Through proxies, a congested network served almost nothing
 
-**Found by** a model-run developer, who checked [a change to the window](keys-starve-through-proxy.md) against the commit before it. **Open.**
+**Found by** a model-run developer, who checked [a change to the window](keys-starve-through-proxy.md) against the commit before it.
 
-**Symptom.** `congestion.toml --proxies 3` puts 540 clients, the proxies and nine nodes behind one packet queue. One run of 15 s each:
+**Symptom.** `congestion.toml --proxies 3` puts 540 clients, the proxies and nine nodes behind one packet queue. Of 8,100 operations/s, 3 to 7 succeeded, and nearly all
+others got `retry_later`. Direct clients get 2,770.
 
-| Offered per second | Successes/s before that change | After it |
-|--:|--:|--:|
-| 2,430 | 580 to 2,200 | 1,700 to 2,400 |
-| 8,100 | 7, at the end | 3 to 5, at the end |
+**Cause.** A proxy's window aimed at the same delay as those of its 180 callers, so it got the share of one. It rejected requests that had already crossed the network,
+and the callers took those rejections for answers. Requests and rejections alone kept the queue at its target. The proxies' windows were not measured; the fix's effect is the evidence.
 
-Nearly all failures are `retry_later`, and service is normal 1 s after the overload. Direct clients get 2,770 operations/s.
+**Fix.** A proxy subtracts its own mean queueing delay from the service time that it reports, so a caller measures the queues of the whole path. Behind one queue, callers
+reach their target when the proxy sees half of it. The proxy's window stays open, and callers reject the excess, which takes no packet. No message has changed.
 
-**Presumed cause.** A proxy's window competes with those of all its callers for the same queue, and shrinks to the size of one of them. The callers' requests and
-the proxy's rejections keep the queue at its target. At 26,700 offered, callers sent 4,500 requests/s, of which 15 succeeded. The proxies' windows were not measured, and no fix was tried.
+**Result.** In one run, 2,280 to 2,340 operations/s succeeded in the overload's last five seconds, and 4 of 163,000 timed out.
 
-**Test.** `test_proxies_keep_serving_on_a_congested_network` is the expected failure.
+**Cost.** On one congested network, callers of proxies yield to direct clients. HTTP callers have no window, and are unchanged.
+
+**Test.** `test_proxies_keep_serving_on_a_congested_network` was the expected failure.

@@ -14,3 +14,10 @@ def test_immediate_retries_leave_no_second_without_a_success(tmp_path):
     for row in run_workload("congestion-immediate", tmp_path)["seconds"]:
         success_counts[row["second"]] += row["succeeded"]
     assert min(success_counts.values()) > 0
+
+
+def test_proxies_keep_serving_on_a_congested_network(tmp_path):
+    options = ["--proxies", "3", "--ops-per-node", "300", "--duration-s", "25"]
+    rows = run_workload("congestion", tmp_path, *options)["seconds"]
+    # The network carries over 2,000 operations/s, and 8,100 are offered from second 10 on.
+    assert sum(row["succeeded"] for row in rows if row["second"] >= 20) >= 5 * 500

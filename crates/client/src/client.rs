@@ -262,6 +262,7 @@ impl Client {
             let error = Error::new(ErrorCode::RetryLater, "the client's runtime has stopped");
             submission.recipient.deliver_result(
                 submission.submitted_at,
+                Duration::ZERO,
                 Err(error),
                 AttemptCounts::default(),
             );

@@ -165,6 +165,11 @@ impl ClientCore {
         self.router.core_context.window.is_delay_excessive(self.router.get_time())
     }
 
+    /// Returns the mean queueing delay to which the window reacts.
+    pub(crate) fn get_queueing_delay(&self) -> Duration {
+        self.router.core_context.window.estimator.mean.queueing_delay
+    }
+
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.router.core_context.effects.pop_front()
     }

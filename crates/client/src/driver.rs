@@ -49,10 +49,20 @@ impl Recipient {
     }
 
     /// A caller that has dropped its receiver does not need the result.
-    pub fn deliver_result(self, now: MonotonicTime, result: Result<Output, Error>, attempts: AttemptCounts) {
+    pub fn deliver_result(
+        self,
+        now: MonotonicTime,
+        queueing_delay: Duration,
+        result: Result<Output, Error>,
+        attempts: AttemptCounts,
+    ) {
         match self {
             Recipient::Future(sender) => drop(sender.send(result)),
-            Recipient::Caller(sink, request) => sink.send_reply(now, request, request.build_reply(result)),
+            Recipient::Caller(sink, request) => sink.send_reply(
+                request.compute_service_time(now, queueing_delay),
+                request,
+                request.build_reply(result),
+            ),
             Recipient::Channel { tag, completions } => {
                 drop(completions.send(Completion {
                     tag,
@@ -265,7 +275,7 @@ impl Driver {
                     .remove(KeyData::from_ffi(operation.0).into())
                     .expect("an operation finishes once");
                 self.delivered_bytes += result.as_ref().map_or(0, estimate_output_bytes);
-                recipient.deliver_result(now.monotonic, result, attempts);
+                recipient.deliver_result(now.monotonic, self.core.get_queueing_delay(), result, attempts);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! The interface through which a proxy executes operations for its callers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use zonemeta_protocol::{ClusterMap, Error, MonotonicTime, Now, Operation, Output, Rejection, Reply};
 
@@ -15,7 +16,7 @@ pub const PROXY_REFUSAL: Rejection = Rejection::Overloaded { retry_after_ms: 1 }
 /// Receives the replies to `RequestBody::Execute`, in which the record of a lookup stays packed.
 pub trait ReplySink: Send + Sync {
     /// Must not call the client, which is locked.
-    fn send_reply(&self, now: MonotonicTime, request: ForwardedRequest, reply: Reply);
+    fn send_reply(&self, service_time: Duration, request: ForwardedRequest, reply: Reply);
 
     /// Whether the connection to the caller has ended.
     fn is_closed(&self) -> bool;
@@ -24,13 +25,19 @@ pub trait ReplySink: Send + Sync {
 #[derive(Clone, Copy)]
 pub struct ForwardedRequest {
     pub id: u64,
-    pub received_at: MonotonicTime,
+    received_at: MonotonicTime,
     /// See [`Operation::is_read`].
     pub is_read: bool,
     is_lookup: bool,
 }
 
 impl ForwardedRequest {
+    /// Omits the proxy's own `queueing_delay`, so that the caller's window measures both parts of the path. Behind one
+    /// shared queue, callers then reject the excess before the proxy does, whose rejections cost as many packets as answers.
+    pub(crate) fn compute_service_time(self, now: MonotonicTime, queueing_delay: Duration) -> Duration {
+        (now - self.received_at).saturating_sub(queueing_delay)
+    }
+
     pub(crate) fn build_reply(self, result: Result<Output, Error>) -> Reply {
         match result {
             Ok(Output::Reply(reply)) if self.is_lookup => *reply,

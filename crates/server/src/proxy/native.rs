@@ -8,8 +8,7 @@ use std::time::Duration;
 use zonemeta_client::{Client, ForwardedRequest, Forwarder, Options, PROXY_REFUSAL, ReplySink};
 use zonemeta_http::MAX_TIMEOUT_MS;
 use zonemeta_protocol::{
-    EncodedOperation, Hello, MonotonicTime, Operation, Output, Rejection, Reply, Request, RequestBody,
-    Response,
+    EncodedOperation, Hello, Operation, Output, Rejection, Reply, Request, RequestBody, Response,
 };
 use zonemeta_transport::{FrameReader, FrameSender, Role, TransportError, accept, create_frame_queue};
 
@@ -148,13 +147,13 @@ impl ReplySink for ResponseQueue {
         self.0.is_closed()
     }
 
-    fn send_reply(&self, now: MonotonicTime, request: ForwardedRequest, reply: Reply) {
+    fn send_reply(&self, service_time: Duration, request: ForwardedRequest, reply: Reply) {
         // The load keeps the threads from writing to one cache line.
         if !self.1.has_served_request.load(Ordering::Relaxed) && is_from_shard(&reply) {
             self.1.has_served_request.store(true, Ordering::Relaxed);
         }
         let mut response = build_response(request.id, Ok(reply));
-        response.service_time_ms = (now - request.received_at).as_millis().try_into().unwrap_or(u16::MAX);
+        response.service_time_ms = service_time.as_millis().try_into().unwrap_or(u16::MAX);
         if self.0.send_message(&response).is_err() {
             if request.is_read {
                 response.result = Err(OVERLOADED);
