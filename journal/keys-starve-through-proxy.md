@@ -48,6 +48,19 @@ In the outages of over 19 s after the fix, a quarter to two thirds of the probes
 
 **Failed attempt.** 1/32 per rejection, up to half the window, left one key starved in the test, and outages of 24 s at a fourfold overload.
 
-**What remains.** Only the first waiting call is chosen by starvation, and answers arrive in batches, so most admissions are presumably arbitrary. A key can still be rejected for about 10 s.
-
 **Test.** `admit_every_key_while_other_clients_saturate_the_proxy` was the expected failure.
+
+## Bursts, and keys with one hash
+
+A model in which one client probes 480 keys at once, twice a second, and the proxy answers in batches, starved a key for 58 of 60 s. It had two causes:
+
+- A starved call could replace only the first waiter, so one burst admitted one starved key.
+- Keys shared 4,096 hashes, and the admission of one key ended the starvation of another. Fixing only the first cause left 57 s, and only this one 58 s.
+
+**Fix.** Starved calls challenge the waiters in turn, and hashes have 32 bits. The longest outage is 6.7 s: 2 s until a key counts as starved, and a turn of all keys at 160 admissions per second.
+
+**Cost.** A client of a proxy remembers up to 14,000 rejected keys, and then forgets them all.
+
+**Not repeated.** The run on 30 nodes. In its outages of over 19 s, many probes had passed the window and timed out on a machine with a load average over 100, which this does not change.
+
+**Test.** `bound_the_outage_of_each_key_behind_a_proxy_that_answers_in_batches`.

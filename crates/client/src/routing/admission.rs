@@ -19,6 +19,8 @@ const TIMEOUT_PER_WAIT: u32 = 4;
 const MAX_PREDICTED_WAIT: Duration = Duration::from_secs(2);
 /// With this much time left, a call waits for the window and the budget instead of failing at once.
 pub(super) const LONG_TIMEOUT: Duration = MAX_PREDICTED_WAIT.saturating_mul(TIMEOUT_PER_WAIT);
+/// Bounds the memory of a proxy's client, whose rejected keys may never recur.
+const MAX_REJECTED_KEY_COUNT: usize = 14_000;
 
 impl Router {
     /// Rejects a call for a congested node, for which no follower can relay it. Returns whether it did.
@@ -68,20 +70,20 @@ impl Router {
         true
     }
 
-    /// Lets a starved shard's `waiter` replace the next one, and returns that call. Callers that repeat their requests in
+    /// Lets a starved shard's `waiter` replace a less starved one, and returns that call. Callers that repeat their requests in
     /// one order would otherwise find the window full for the same shards each time.
     fn replace_waiter(&mut self, bucket_id: BucketId, waiter: Waiter) -> Option<CallKey> {
         let now = self.get_time();
         let measure_starvation = |call: &Call| {
             self.rejection_times.get(&call.get_starvation_key()).map_or(Duration::ZERO, |&time| now - time)
         };
-        let first = self.window_waiters.find_first_waiter(bucket_id)?;
+        let selected = self.window_waiters.select_waiter(bucket_id)?;
         let replaced = self
             .calls
-            .get(first.call)
+            .get(selected.call)
             .filter(|call| call.can_fail_at_once() && call.options.get_request_timeout() < LONG_TIMEOUT)?;
         (measure_starvation(&self.calls[waiter.call]) > measure_starvation(replaced).max(MAX_PREDICTED_WAIT))
-            .then(|| std::mem::replace(first, waiter).call)
+            .then(|| std::mem::replace(selected, waiter).call)
     }
 
     /// Call after every input, and after every finished call.
@@ -120,12 +122,15 @@ impl Router {
     }
 
     pub(super) fn reject_call(&mut self, key: CallKey) {
+        if matches!(self.calls[key].request, CallRequest::Forwarded(..)) {
+            self.core_context.window.record_rejection();
+            if self.rejection_times.len() >= MAX_REJECTED_KEY_COUNT {
+                self.rejection_times.clear();
+            }
+        }
         self.rejection_times
             .entry(self.calls[key].get_starvation_key())
             .or_insert(self.core_context.now.monotonic);
-        if matches!(self.calls[key].request, CallRequest::Forwarded(..)) {
-            self.core_context.window.record_rejection();
-        }
         let round_trip_ms = self.core_context.window.estimator.mean.round_trip.as_millis();
         let message = format!("the client's congestion window is full; the round trip is {round_trip_ms} ms");
         self.shed_call(key, message);

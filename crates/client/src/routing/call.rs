@@ -18,7 +18,7 @@ use crate::timer_wheel::TimerKey;
 pub(crate) enum CallRequest {
     AnyNode(RequestBody),
     /// An operation for a proxy, with a hash of its key in place of the shard, which the client does not know.
-    Forwarded(u16, RequestBody),
+    Forwarded(u32, RequestBody),
     Node(NodeId, RequestBody),
     Shard(ShardId, ShardRequest),
     /// For the shard that contains the request's position.
@@ -203,7 +203,7 @@ impl Call {
     }
 
     /// Returns the key of `Router::rejection_times`.
-    pub fn get_starvation_key(&self) -> (RouteKey, u16) {
+    pub fn get_starvation_key(&self) -> (RouteKey, u32) {
         (self.route_key, if let CallRequest::Forwarded(key_hash, _) = self.request { key_hash } else { 0 })
     }
 

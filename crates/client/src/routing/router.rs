@@ -42,7 +42,7 @@ pub(crate) struct Router {
     /// The client's own calls that may start another attempt.
     pub(super) shared_calls: BTreeSet<CallKey>,
     /// For each route and forwarded key hash, when the window first rejected a call after it last admitted one.
-    pub(super) rejection_times: FxHashMap<(RouteKey, u16), MonotonicTime>,
+    pub(super) rejection_times: FxHashMap<(RouteKey, u32), MonotonicTime>,
     /// By `Call::token_number`.
     pub(super) token_waiters: BTreeMap<u64, CallKey>,
 }

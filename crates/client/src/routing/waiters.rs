@@ -21,6 +21,8 @@ pub(super) struct WindowWaiters {
     /// The keys of `queues`, in order of service.
     order: VecDeque<BucketId>,
     waiter_count: usize,
+    /// Of the latest result of [`WindowWaiters::select_waiter`], in its queue.
+    selected_index: usize,
 }
 
 impl WindowWaiters {
@@ -43,10 +45,12 @@ impl WindowWaiters {
         self.waiter_count += 1;
     }
 
-    /// Returns the first waiter of `bucket_id`, or else the first of all.
-    pub fn find_first_waiter(&mut self, bucket_id: BucketId) -> Option<&mut Waiter> {
+    /// Returns another waiter at each call: of `bucket_id`, or else of the bucket whose turn it is.
+    pub fn select_waiter(&mut self, bucket_id: BucketId) -> Option<&mut Waiter> {
         let bucket_id = if self.queues.contains_key(&bucket_id) { bucket_id } else { *self.order.front()? };
-        self.queues.get_mut(&bucket_id)?.front_mut()
+        let queue = self.queues.get_mut(&bucket_id)?;
+        self.selected_index = (self.selected_index + 1) % queue.len();
+        queue.get_mut(self.selected_index)
     }
 
     /// Returns the waiters of the bucket whose turn it is.

@@ -17,9 +17,6 @@ use crate::errors::{build_no_such_key, build_outcome_unknown, build_protocol_err
 use crate::options::Options;
 use crate::routing::call::{CallRequest, CallResult};
 
-/// Bounds what the window remembers about rejected keys.
-const KEY_HASH_COUNT: u16 = 4096;
-
 pub(super) fn forward_operation(operation: &mut Operation, context: &mut Context, event: Event) -> Step {
     if let Event::CallFinished { result, .. } = event {
         return convert_result(operation, result).map(Some);
@@ -36,12 +33,12 @@ pub(super) fn forward_operation(operation: &mut Operation, context: &mut Context
 }
 
 /// Returns 0 for an operation that is neither a get nor a write to an object.
-fn hash_key(operation: &mut Operation) -> u16 {
+fn hash_key(operation: &mut Operation) -> u32 {
     let names = match operation {
         Operation::GetObject { bucket, key } => Some((bucket.as_str(), key.as_str())),
         operation => find_write_target(operation).map(|(bucket, key, _)| (bucket, key)),
     };
-    names.map_or(0, |names| FxBuildHasher.hash_one(names) as u16 % KEY_HASH_COUNT)
+    names.map_or(0, |names| FxBuildHasher.hash_one(names) as u32)
 }
 
 /// Returns the bucket, the key and the request ID of a write to an object.

@@ -182,3 +182,41 @@ fn admit_every_key_while_other_clients_saturate_the_proxy() {
     let starved_count = KEY_COUNT - served_bodies.len() as u64;
     assert!(starved_count == 0, "{starved_count} keys got nothing through in 10 s");
 }
+
+/// A prober submits all its keys at once, and a saturated proxy answers in batches.
+#[test]
+fn bound_the_outage_of_each_key_behind_a_proxy_that_answers_in_batches() {
+    const KEY_COUNT: usize = 480;
+    let (mut harness, mut served_at_ms, mut max_outage_ms) = (connect_proxies(1), [0; KEY_COUNT], 0);
+    let build_get = |index: usize| Operation::GetObject { bucket: BUCKET.into(), key: index.to_string() };
+    let bodies = Vec::from_iter(
+        (0..KEY_COUNT).map(|index| RequestBody::Execute(EncodedOperation::new(&build_get(index)))),
+    );
+    let mut served_count = 0;
+    // The harness would answer pings without the queue.
+    harness.silent_nodes.insert(1);
+    for elapsed_ms in 0..60_000 {
+        for index in (0..KEY_COUNT).filter(|_| elapsed_ms % 500 == 0) {
+            harness.submit_with_options(build_get(index), build_options(500, 4, RetryPolicy::Backoff));
+        }
+        harness.advance_time(1);
+        // The other clients hold the queue above the window's target, whatever this one sends.
+        let delay_ms = if elapsed_ms < 1000 { 0 } else { 110 + elapsed_ms / 200 % 3 * 20 };
+        while elapsed_ms % 30 == 0
+            && let Some(sent) =
+                harness.requests.pop_front_if(|sent| sent.sent_at_ms + delay_ms <= harness.now_ms)
+        {
+            harness.answer(&sent, Ok(Reply::Record(None)));
+            if let Some(index) = bodies.iter().position(|body| *body == sent.request.body) {
+                served_at_ms[index] = elapsed_ms;
+                served_count += 1;
+            }
+        }
+        max_outage_ms = max_outage_ms.max(elapsed_ms - served_at_ms.iter().min().unwrap());
+    }
+    assert!(
+        served_count < 60 * KEY_COUNT / 2,
+        "the window rejected too little: served_count is {served_count}"
+    );
+    assert!(max_outage_ms < 10_000, "a key got nothing through for {max_outage_ms} ms");
+}
