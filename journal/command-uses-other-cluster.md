@@ -33,6 +33,10 @@ Refusing the last two would end failover among such endpoints for every new clie
 
 **Cost.** One more handshake and round trip at a client's start, and 1 s if half of its proxies hang. A list of nodes is refused if more than half of it neither answers nor is registered.
 
+That refusal cannot be lifted either. One node answers, and two of three endpoints are silent and unknown to it. Either those two are stale, or they are the client's cluster and the one that answers
+is another's. The client receives the same bytes in both executions, and release 0.2.0, which served the first, wrote to the wrong cluster in the second. Counting only names that resolve fails too: the names of stopped pods
+do not resolve. `cluster_id` ends the refusal. `known_issue_refuse_new_client_whose_endpoints_are_mostly_unknown` shows both.
+
 **Tests.** `use_no_other_cluster_from_client_or_command_whose_own_is_down`, `use_only_cluster_of_most_endpoints_from_client_even_if_one_of_them_answers`.
 
 That fix [shut out the proxies of 0.2.0](client-refuses-old-proxies.md) at first, and [lists of two or of translated addresses](client-refuses-only-reachable-endpoint.md).

@@ -292,6 +292,29 @@ async fn name_unreachable_endpoint_in_error() {
     assert!(error.code == ErrorCode::RetryLater && error.message.contains(&endpoint), "{error}");
 }
 
+/// journal/command-uses-other-cluster.md shows why the client cannot tell this node from one of another cluster.
+#[tokio::test]
+#[should_panic(expected = "the client refuses its own cluster")]
+async fn known_issue_refuse_new_client_whose_endpoints_are_mostly_unknown() {
+    let mut config = start_nodes(&[Behavior::Serve]).await;
+    // Bound but not listening, so that no other process can take the ports.
+    let sockets = [(); 2].map(|()| tokio::net::TcpSocket::new_v4().unwrap());
+    for socket in &sockets {
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        config.core.endpoints.push(socket.local_addr().unwrap().to_string());
+    }
+    let read_key = async |config, options| {
+        Client::new(config).unwrap().execute(build_get("absent"), options).await.unwrap_err()
+    };
+    let cluster_id = Some(Arc::new(ClusterId(1).into()));
+    assert_eq!(
+        read_key(ClientConfig { cluster_id, ..config.clone() }, OPTIONS).await.code,
+        ErrorCode::NoSuchKey
+    );
+    let error = read_key(config, Options::with_timeout(Duration::from_secs(5))).await;
+    assert_eq!(error.code, ErrorCode::NoSuchKey, "the client refuses its own cluster: {error}");
+}
+
 /// Starts a proxy that finds no key. Like release 0.2.0, it names no cluster. Returns its address.
 async fn start_proxy_of_version_5() -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
