@@ -77,13 +77,13 @@ chooses one in another zone, because each further node of a failed zone would ta
 
 **Still missed.** The header's 1% of timeouts, nearly all in the surge's first three seconds, of which the first serves 63 to 80% of its operations.
 
-**Tests.** `test_immediate_retries_leave_no_second_without_a_success` was the expected failure. Also `write_and_read_through_node_without_replica`, `send_immediate_calls_through_one_zone_if_one_node_does_not_help` and
+**Tests.** `test_immediate_retries_leave_no_second_without_a_success` was the expected failure. Also `write_and_read_through_node_without_replica`, `leave_the_entry_node_if_it_is_congested_or_reports_no_queue` and
 `move_immediate_calls_to_another_zone_once_the_entry_node_is_suspect`.
 
 **A regression.** The rule that leaves a relaying follower which answers only later requests (`ece9433`) also applied to the entry node, whose answers overtake each other. Retries spread over all connections, and two runs had seven or eight
 seconds without a success. The rule now skips immediate retries while there is an entry node. Test: `keep_retries_at_the_entry_node_although_its_answers_overtake_each_other`.
 
-## Still open: larger clusters
+## Larger clusters
 
 The simulator's `congestion` example now has a surge, immediate retries and Nagle's algorithm. It has one queue per machine, and no spurious retransmissions. Each node had 60 clients and 2,000 packets/s, and
 96 operations/s that rose twelvefold (`--shard-rate 6 --packet-rate 2000 --message-us 0 --surge-factor 12 --immediate-retries`). One seed:
@@ -94,5 +94,39 @@ The simulator's `congestion` example now has a surge, immediate retries and Nagl
 | 18 | 5 s | 30% | Normal in the seventh second, after a surge of 4 s |
 | 36 | 8 s | 3% | No recovery in 8 s: 2 of 3,456 operations succeed in the last, and the queues are full |
 
-The collapse therefore recurs from 18 nodes on. That the fallback to one zone causes it was not confirmed; larger clusters also spend more packets on peers. No fix was tried.
-`known_issue_collapse_under_immediate_retries_on_18_nodes` is the expected failure, and `keep_serving_immediate_retries_on_nine_nodes` its control.
+**Cause.** The queue is proportional to the connections in use. Counters in the simulator showed three rules that raised their number with the cluster's size:
+
+- One timely answer ended the use of the entry node. Some node always has an empty queue, so a third of the clients spread their requests again in each second.
+- The fallback used a whole zone, which is a third of all nodes.
+- Calls for a congested leader, or a congested entry node, went to followers on further connections.
+
+**Fix.** The fallback to one zone is removed, and no rule counts nodes.
+
+- Only the entry node's answer ends its use, and only if the node also reports no queue to its peers. A congested entry node is replaced.
+- Once the entry node has failed to reach a shard, calls may go to their leaders, on as many connections as the window's size, rounded up, while the round trip is under 300 ms.
+- Every other attempt goes to the entry node at once, and fails with `retry_later` if that cannot relay it. No attempt is delayed or dropped.
+
+Longer relays were rejected: a node's peers are its neighbors on a ring, so the hops would grow with the cluster too.
+
+**Results.** One run each, on a machine with a load average over 100. The real nodes ran `congestion-immediate.toml`; 27 of them had 18 clients and 40 operations/s each, and shared 24,000 packets/s.
+
+| Cluster | Before | After |
+|---|---|---|
+| 27 real nodes; 1,080 operations/s, and 12,960 in the surge | 3 s without a success, at most 1,600 later in the surge; 83% timed out | At least 3,700 per second, then about 9,000; 9% timed out; normal within 2 s |
+| 36 simulated nodes | 3% of the normal load, and no recovery | At least 139%, then over 500%; no timeouts in the third second after it |
+| 108 simulated nodes, before the limit of 300 ms was added | Not run | At least 77%, then 188%; no timeouts in the fifth second after it |
+
+**Failed attempts.**
+
+| Attempt | Result |
+|---|---|
+| Limit the connections, and keep the old exit | 12% of the normal load on 36 simulated nodes |
+| One direct connection from 2 s on, without a refusal and whatever the round trip | Nine real nodes fell from 10,800 to 2,000 to 6,600 operations/s. Hence both conditions |
+| An idle client makes its next leader the entry node | No gain; removed |
+
+**What remains.** 600 nodes were not run. There the entry node reaches few shards, so throughput in the surge rests on the direct connections, and falls to the entry node's share while the round trip exceeds 300 ms.
+A network that the normal load alone fills does not fully recover: 18 real nodes on 12,000 packets/s, which use over 11,000 before the surge, still completed only three quarters of the normal load 15 s after it, with and without this fix.
+Every operation then takes over three attempts, and those keep the queue. Nine simulated nodes with 900 packets/s each stay at a sixth of the normal load, and at a ninth without the fix.
+The last two failed attempts above were aimed at this. `known_issue_keep_timing_out_after_immediate_retries_on_a_full_network` is the expected failure.
+
+**Tests.** `keep_serving_immediate_retries_on_18_nodes` was the expected failure. Also `keep_the_entry_node_after_a_timely_answer_that_reports_a_queue` and `limit_the_connections_in_use_while_the_entry_node_refuses_relays`.

@@ -17,7 +17,7 @@ The node ran every copy, on all its read threads, and batched short reads behind
 send 1 s as that timeout, and accept a later answer.
 
 **Result.** In two runs on a busy machine, the page arrived and no listing of the other bucket failed. The call took 35 and 51 s, or 2.6 times as long
-as one scan; that factor was not traced.
+as one scan; [relayed copies](#relayed-copies) caused that.
 
 **Elsewhere.** Short reads have no deadline in the pool's queue. Each is now bounded, and admission keeps that queue near 50 ms.
 
@@ -25,3 +25,16 @@ as one scan; that factor was not traced.
 
 **Tests.** `run_few_long_reads_at_once_and_reject_the_rest_before_their_timeout`,
 `wait_for_a_slow_answer_of_a_responsive_leader_without_repeating_the_request`.
+
+## Relayed copies
+
+**Cause.** A trace of the client showed it. A node with fewer than three unanswered requests got no ping, so the leader became suspect 350 ms into the scan, and stayed so:
+the unanswered copy counted as its probe. The followers then relayed a copy every second or two. One ran beside the original for 52 s, where a scan alone took 27 s, and the others filled the queue.
+
+**Fix.** A node that owes the answer to a scan or a query gets pings, like a proxy. If it misses one, such a read is relayed only 750 ms after the suspicion began.
+
+**Rejected.** Joining equal reads on the node: a later read may not use an earlier snapshot.
+
+**Cost.** A ping every 100 ms during a slow read. A scan for a leader that only its client cannot reach is relayed about 250 ms later. A leader that answers no ping for a second still gets a second copy.
+
+**Test.** `relay_a_slow_scan_only_once_its_leader_stops_answering_pings`.

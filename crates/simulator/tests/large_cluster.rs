@@ -174,9 +174,20 @@ fn keep_serving_immediate_retries_on_nine_nodes() {
     check_surge_with_immediate_retries(9);
 }
 
-/// journal/immediate-retries-collapse.md has the measurements.
 #[test]
-#[should_panic(expected = "successes fell")]
-fn known_issue_collapse_under_immediate_retries_on_18_nodes() {
+fn keep_serving_immediate_retries_on_18_nodes() {
     check_surge_with_immediate_retries(18);
+}
+
+/// The network carries the normal load, but not four attempts of each operation. journal/immediate-retries-collapse.md has the attempts to fix it.
+#[test]
+#[should_panic(expected = "the retries sustain the queue")]
+fn known_issue_keep_timing_out_after_immediate_retries_on_a_full_network() {
+    let report = run_with_flags(
+        "--nodes 9 --clients 540 --shard-rate 6 --surge-factor 12 --immediate-retries \
+         --packet-rate 900 --message-us 0 --before-s 4 --cut-s 2 --after-s 14",
+    );
+    assert_eq!(compute_success_ratio(&report.seconds[..4]), 1.0);
+    let success_ratio = compute_success_ratio(&report.seconds[17..]);
+    assert!(success_ratio >= 0.99, "the retries sustain the queue: success_ratio is {success_ratio}");
 }

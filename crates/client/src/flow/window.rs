@@ -27,6 +27,8 @@ const MEMORY_TIME: Duration = Duration::from_secs(1);
 const MIN_ENTRY_NODE_SILENCE: Duration = Duration::from_secs(5);
 /// A node reports a long queue only after its heartbeats have passed through it.
 const QUEUE_DETECTION_TIME: Duration = Duration::from_secs(1);
+/// Even a fractional window allows one connection beside the entry node's, unless the round trip is this long.
+const MAX_DIRECT_ROUND_TRIP: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -43,19 +45,14 @@ pub(crate) struct EntryNode {
     pub peer: PeerIndex,
     selected_at: MonotonicTime,
     /// Whether it has refused to pass on a request for a shard of which it has no replica.
-    has_refused: bool,
+    pub has_refused: bool,
     /// Whether its latest answer has reported no queue in the network. Longer relays would then only cost processor time.
-    is_network_idle: bool,
+    pub is_network_idle: bool,
 }
 
 impl EntryNode {
     fn new(peer: PeerIndex, selected_at: MonotonicTime) -> EntryNode {
         EntryNode { peer, selected_at, has_refused: false, is_network_idle: false }
-    }
-
-    /// Otherwise it receives only the requests for its own shards.
-    pub fn serves_all_shards(self) -> bool {
-        !self.has_refused && !self.is_network_idle
     }
 }
 
@@ -73,7 +70,7 @@ pub(crate) struct Window {
     updated_at: MonotonicTime,
     released_at: MonotonicTime,
     state: State,
-    /// See [`Window::select_entry_node`]. A timely answer resets it.
+    /// See [`Window::select_entry_node`] and [`Window::record_network_state`].
     entry_node: Option<EntryNode>,
 }
 
@@ -132,17 +129,24 @@ impl Window {
         self.entry_node = Some(EntryNode::new(peer, now));
     }
 
-    /// Only a queue in the network makes a node ask for [`MAX_CONGESTED_CLIENT_DELAY`].
-    pub fn record_request_interval(
-        &mut self,
-        peer: PeerIndex,
-        sent_at: MonotonicTime,
-        round_trip: Duration,
-        interval: Duration,
-    ) {
-        if let Some(entry_node) = self.entry_node.as_mut().filter(|entry_node| entry_node.peer == peer) {
-            entry_node.is_network_idle = interval < MAX_CONGESTED_CLIENT_DELAY
-                && (round_trip < 2 * TARGET_DELAY || sent_at > entry_node.selected_at + QUEUE_DETECTION_TIME);
+    /// Whether calls that bypass the window may use another connection, beside the entry node's and `other_count` others.
+    pub fn may_add_connection(&self, other_count: usize) -> bool {
+        (other_count as f64) < self.size && self.estimator.mean.round_trip < MAX_DIRECT_ROUND_TRIP
+    }
+
+    pub fn get_entry_peer(&self) -> Option<PeerIndex> {
+        self.entry_node.map(|entry_node| entry_node.peer)
+    }
+
+    /// Call for each answer of the entry node, and for those of other nodes while it owes none. Only a queue on the paths
+    /// to all its peers makes a node's `interval` reach [`MAX_CONGESTED_CLIENT_DELAY`], whatever the delay of this answer.
+    pub fn record_network_state(&mut self, sent_at: MonotonicTime, sample: Delays, interval: Duration) {
+        let is_queue_reported = interval >= MAX_CONGESTED_CLIENT_DELAY;
+        self.entry_node.take_if(|_| !is_queue_reported && sample.queueing_delay < TARGET_DELAY / 4);
+        if let Some(entry_node) = &mut self.entry_node {
+            entry_node.is_network_idle = !is_queue_reported
+                && (sample.round_trip < 2 * TARGET_DELAY
+                    || sent_at > entry_node.selected_at + QUEUE_DETECTION_TIME);
         }
     }
 
@@ -215,7 +219,6 @@ impl Window {
     /// Call before [`Window::remove_request`].
     pub fn record_answer(&mut self, now: MonotonicTime, sample: Delays) {
         let is_timely = sample.queueing_delay < TARGET_DELAY / 4;
-        self.entry_node.take_if(|_| is_timely);
         let previous = self.estimator.mean;
         let round_duration = self.estimator.add_sample(now, sample);
         match self.state {

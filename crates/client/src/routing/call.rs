@@ -39,6 +39,12 @@ impl CallRequest {
         }
     }
 
+    /// Whether the leader may compute the answer for seconds, and would do so for each copy.
+    pub(super) fn may_be_long_read(&self) -> bool {
+        matches!(self, CallRequest::Shard(_, request) | CallRequest::Positioned(request)
+            if matches!(request, ShardRequest::Scan(_) | ShardRequest::Query { .. }))
+    }
+
     /// Returns 0 for a request that names no bucket.
     pub(super) fn get_bucket_id(&self) -> BucketId {
         match self {

@@ -8,7 +8,7 @@ use zonemeta_protocol::{Error, ErrorCode, MonotonicTime, Rejection, Reply, Respo
 use super::admission::LONG_TIMEOUT;
 use super::call::{Failure, Owner, Phase};
 use super::copies::RequestCopy;
-use super::peers::Escalation;
+use super::peers::{Escalation, MIN_REQUESTS_PER_PING};
 use super::router::Router;
 use crate::effects::{ConnectionId, Disconnect, Effect};
 use crate::errors::build_retry_later;
@@ -124,7 +124,10 @@ impl Router {
     }
 
     pub fn handle_peer_timer(&mut self, peer: PeerIndex) {
-        match self.peers.check_health(&mut self.core_context, peer) {
+        let mut copies = self.copies.iter_peer_copies(peer).take(MIN_REQUESTS_PER_PING as usize);
+        let has_long_read = copies.any(|(_, copy)| self.calls[copy.call].request.may_be_long_read());
+        drop(copies);
+        match self.peers.check_health(&mut self.core_context, peer, has_long_read) {
             None | Some(Escalation::Ping) => {}
             Some(Escalation::Suspect) => {
                 self.suspect_idle_endpoints(peer);

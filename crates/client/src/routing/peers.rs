@@ -26,7 +26,7 @@ const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 3;
 const TIMEOUT_PER_DISTANCE: u32 = 6;
 
 /// With fewer unanswered requests, asking their successors costs as little, and spares a node that is only slow.
-const MIN_REQUESTS_PER_PING: u32 = 3;
+pub(super) const MIN_REQUESTS_PER_PING: u32 = 3;
 
 /// A silent connection is replaced early only after this many calls to the node's shards since its last answer or
 /// dial. Thousands of clients would otherwise send a congested node more handshakes than they had requests for it.
@@ -48,6 +48,8 @@ pub(super) struct Peers {
     /// Of the latest operation.
     pub attempt_timeout: Duration,
     pub are_proxies: bool,
+    /// The number of peers with outstanding requests.
+    busy_count: usize,
     dial_count: u64,
     ping_after: Duration,
     suspect_after: Duration,
@@ -75,6 +77,7 @@ impl Peers {
             zones: Vec::new(),
             attempt_timeout: Duration::ZERO,
             are_proxies: false,
+            busy_count: 0,
             dial_count: 0,
             ping_after: settings.ping_after.max(Duration::from_millis(1)),
             suspect_after: settings.suspect_after,
@@ -107,6 +110,10 @@ impl Peers {
         self.zones[self[index].zone_index].answered_at
     }
 
+    pub fn get_busy_count(&self) -> usize {
+        self.busy_count
+    }
+
     pub fn get_max_distance(&self) -> Duration {
         self.zones.iter().map(|zone| zone.distance.get_distance(Duration::ZERO)).max().unwrap_or_default()
     }
@@ -133,6 +140,7 @@ impl Peers {
 
     /// Each call needs a later call of [`Peers::release_request`].
     pub fn send_request(&mut self, core_context: &mut CoreContext, index: PeerIndex, request: Request) {
+        self.busy_count += usize::from(self[index].outstanding_count == 0);
         self[index].outstanding_count += 1;
         self.transmit_request(core_context, index, request);
     }
@@ -142,6 +150,7 @@ impl Peers {
         peer.outstanding_count -= 1;
         if peer.outstanding_count == 0 {
             peer.held_until = MonotonicTime::default();
+            self.busy_count -= 1;
         }
     }
 
@@ -265,9 +274,17 @@ impl Peers {
         let distance = self.get_zone(index).distance.get_distance(max_distance);
         // On a busy connection, the request and the response each wait about half of the node's interval.
         let interval = Duration::from_millis(response.request_interval_ms.into());
-        core_context.window.record_request_interval(index, sent_at, round_trip, interval);
         let expected_delay = distance + interval.saturating_sub(answer_gap / 4);
         let queueing_delay = round_trip.saturating_sub(expected_delay + core_context.get_local_delay());
+        let sample = Delays { latency, round_trip, queueing_delay };
+        // One node without a queue must not spread the requests over all the others again.
+        if core_context
+            .window
+            .get_entry_peer()
+            .is_some_and(|entry| entry == index || self[entry].outstanding_count == 0)
+        {
+            core_context.window.record_network_state(sent_at, sample, interval);
+        }
         // A handshake mostly waits for processors, and has its own limit. Only a very slow one shows a queue.
         if has_handshake && queueing_delay < HANDSHAKE_ROUND_TRIP_COUNT * (distance + 2 * TARGET_DELAY) {
             core_context.window.silence.record_answer(sent_at, latency);
@@ -283,7 +300,7 @@ impl Peers {
             if shared_delay < EMPTY_QUEUE_DELAY { TARGET_DELAY } else { MIN_OUTAGE_DELAY + 4 * shared_delay };
         let is_reported = self[index].pending_relay_count > 0 && shared_delay < TARGET_DELAY / 4;
         if !is_reported && (queueing_delay <= max_delay || !window.silence.is_overtaken(sent_at)) {
-            window.record_answer(now, Delays { latency, round_trip, queueing_delay });
+            window.record_answer(now, sample);
         }
     }
 
@@ -339,10 +356,15 @@ impl Peers {
     }
 
     /// Handles the peer's timer. Returns what the caller must do about its silence, except for a ping.
-    pub fn check_health(&mut self, core_context: &mut CoreContext, index: PeerIndex) -> Option<Escalation> {
+    pub fn check_health(
+        &mut self,
+        core_context: &mut CoreContext,
+        index: PeerIndex,
+        has_long_read: bool,
+    ) -> Option<Escalation> {
         let now = core_context.now.monotonic;
         self[index].expire_timer(now);
-        let (time, escalation) = self.find_escalation(core_context, index)?;
+        let (time, escalation) = self.find_escalation(core_context, index, has_long_read)?;
         let due_escalation = (time <= now).then_some(escalation);
         match due_escalation {
             Some(Escalation::Ping) => self.send_ping(core_context, index),
@@ -351,7 +373,7 @@ impl Peers {
             None => {}
         }
         // An answer from another peer may shorten the timeouts at any time.
-        if let Some((time, _)) = self.find_escalation(core_context, index) {
+        if let Some((time, _)) = self.find_escalation(core_context, index, has_long_read) {
             self.set_timer(core_context, index, time.min(now + self.ping_after));
         }
         due_escalation
@@ -362,6 +384,7 @@ impl Peers {
         &self,
         core_context: &CoreContext,
         index: PeerIndex,
+        has_long_read: bool,
     ) -> Option<(MonotonicTime, Escalation)> {
         let (peer, round_trip) = (&self[index], self.get_round_trip(core_context, index));
         let silent_since = peer.silent_since?;
@@ -385,8 +408,8 @@ impl Peers {
                 let time = (sent_at + ping_timeout).max(silent_since + self.suspect_after) + 2 * round_trip;
                 return Some((time, Escalation::Suspect));
             }
-            // A proxy is silent for as long as an operation takes.
-            None if self.are_proxies || peer.outstanding_count >= MIN_REQUESTS_PER_PING => {
+            // A proxy is silent for as long as an operation takes, and a node for as long as a read does.
+            None if self.are_proxies || has_long_read || peer.outstanding_count >= MIN_REQUESTS_PER_PING => {
                 (self.ping_after.saturating_add(2 * round_trip), Escalation::Ping)
             }
             None => (

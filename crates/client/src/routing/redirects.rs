@@ -10,6 +10,7 @@ use super::copies::RequestCopy;
 use super::dispatch::MAX_PROBED_MEMBER_COUNT;
 use super::router::Router;
 use crate::keys::{PeerIndex, RouteKey};
+use crate::options::RetryPolicy;
 
 /// With backoff, these attempts take about two seconds, in which a new shard reaches the maps of the nodes.
 const UNKNOWN_SHARD_ATTEMPT_COUNT: u32 = 8;
@@ -126,11 +127,17 @@ impl Router {
             {
                 Error::invalid_argument(format!("shard_id is {shard_id}; expected a shard that status lists"))
             }
-            // The node knows no more than this client, or does not have its replica yet.
-            _ => {
-                self.core_context.window.record_refusal(copy.peer);
-                return self.handle_redirect(copy, None);
+            _ if call.options.retry == RetryPolicy::Immediate
+                && call.relaying_peer == Some(copy.peer)
+                && self
+                    .routes
+                    .find_route(route_key)
+                    .is_some_and(|route| !route.members.contains(&copy.peer)) =>
+            {
+                return self.handle_relay_refusal(copy);
             }
+            // The node knows no more than this client, or does not have its replica yet.
+            _ => return self.handle_redirect(copy, None),
         };
         // The node's map may only be stale.
         call.options.max_attempts = call.options.max_attempts.min(UNKNOWN_SHARD_ATTEMPT_COUNT);

@@ -4,26 +4,28 @@
 //! help itself, because a rejection takes as many packets as a reply. A follower puts the requests of all its clients
 //! into the packets that it sends to the leader anyway.
 //!
-//! Relays also let a client use one connection. If that node cannot reach a shard, the client uses the others of its
-//! zone, which has a replica of every shard.
+//! Relays also let a client use one connection, to its *entry node*. In a large cluster, that node reaches few shards.
+//! The window then limits the other connections in use, and the entry node refuses the calls that do not fit.
 
 use std::time::Duration;
 
 use zonemeta_protocol::NodeId;
 
+use super::copies::RequestCopy;
 use super::router::Router;
 use super::routes::Route;
+use crate::errors::build_retry_later;
 use crate::keys::{CallKey, PeerIndex, RouteKey};
 use crate::options::RetryPolicy;
 
-/// A copy that a suspect leader has not answered for this long is presumed lost.
+/// A copy that a suspect leader has not answered for this long is presumed lost. For a long read, it counts from the suspicion.
 const RELAY_DELAY: Duration = Duration::from_millis(750);
 /// The calls that are relayed after the latest report of a node's congestion. A count instead of a duration suits every
 /// request rate, and returns the clients to the node gradually.
 const RELAYED_CALLS_PER_REPORT: u32 = 4;
 /// A stale report may cause a relay, which costs only latency, but no rejection.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
-/// After this many redirects, the entry node or its zone may be cut off.
+/// After this many redirects, the entry node may be cut off.
 const MAX_ENTRY_HOP_COUNT: u32 = 3;
 
 impl Router {
@@ -44,9 +46,9 @@ impl Router {
         let route_key = call.route_key;
         if call.options.retry == RetryPolicy::Immediate
             && call.hop_count < MAX_ENTRY_HOP_COUNT
-            && let Some(member) = self.select_entry_peer(route_key, peer).filter(|&member| member != peer)
+            && let Some(member) = self.select_entry_peer(route_key, peer)
         {
-            return Some(member);
+            return Some(member).filter(|&member| member != peer);
         }
         let remaining_count = self.peers[peer].pending_relay_count.checked_sub(1)?;
         let route = self.routes.find_route(route_key).filter(|_| matches!(route_key, RouteKey::Shard(_)))?;
@@ -60,39 +62,70 @@ impl Router {
         members.max_by_key(|&member| self.peers.get_zone_answer_time(member))
     }
 
-    /// Returns the window's entry node, or else the shard's follower in its zone. Either must be connected.
+    /// While the network queues, returns the destination of a call that bypasses the window: the entry node, or `leader`.
     fn select_entry_peer(&mut self, route_key: RouteKey, leader: PeerIndex) -> Option<PeerIndex> {
         let now = self.get_time();
         let route = self.routes.find_route(route_key).filter(|_| matches!(route_key, RouteKey::Shard(_)))?;
-        let entry_node =
-            self.core_context.window.select_entry_node(now, leader, self.peers[leader].zone_index)?;
+        let (window, peers) = (&mut self.core_context.window, &self.peers);
+        let entry_node = window.select_entry_node(now, leader, peers[leader].zone_index)?;
         let entry_peer = entry_node.peer;
-        if self.peers.is_suspect(entry_peer) {
+        if peers.is_suspect(entry_peer) {
             // Its zone may have failed, and each further node there would take as long to become suspect.
-            if self.peers[leader].zone_index != self.peers[entry_peer].zone_index {
-                self.core_context.window.replace_entry_node(now, leader);
+            if peers[leader].zone_index != peers[entry_peer].zone_index {
+                window.replace_entry_node(now, leader);
             }
             return None;
         }
-        let followers = route.members.iter().copied().filter(|&member| member != leader);
-        let is_usable = entry_node.serves_all_shards() && self.peers[entry_peer].congested_until <= now;
-        is_usable.then_some(entry_peer).into_iter().chain(followers).find(|&peer| {
-            self.peers[peer].zone_index == self.peers[entry_peer].zone_index
-                && self.peers[peer].established_at.is_some()
-                && !self.peers.is_suspect(peer)
-        })
+        let is_usable = |peer| {
+            peers[peer].established_at.is_some()
+                && peers[peer].congested_until <= now
+                && !peers.is_suspect(peer)
+        };
+        if !is_usable(entry_peer) && is_usable(leader) {
+            window.replace_entry_node(now, leader);
+            return Some(leader);
+        }
+        if entry_node.is_network_idle || peers[entry_peer].established_at.is_none() {
+            return None;
+        }
+        let other_count = peers.get_busy_count() - usize::from(peers[entry_peer].outstanding_count > 0);
+        let fits_window = peers[leader].outstanding_count > 0 || window.may_add_connection(other_count);
+        let may_be_refused = entry_node.has_refused && !route.members.contains(&entry_peer);
+        Some(if may_be_refused && fits_window && is_usable(leader) { leader } else { entry_peer })
+    }
+
+    /// Continues a call that the entry node cannot relay: at another node, or else with its next attempt.
+    pub(super) fn handle_relay_refusal(&mut self, copy: RequestCopy) {
+        self.core_context.window.record_refusal(copy.peer);
+        let route_key = self.calls[copy.call].route_key;
+        self.calls[copy.call].relaying_peer = None;
+        let leader =
+            self.routes.find_route(route_key).and_then(|route| route.find_responsive_peer(&self.peers));
+        if leader.and_then(|leader| self.select_entry_peer(route_key, leader)) != Some(copy.peer) {
+            return self.start_hop(copy.call, None);
+        }
+        let message = format!(
+            "the network is congested, and {} cannot relay the request",
+            self.peers[copy.peer].address
+        );
+        self.fail_attempt(copy.call, build_retry_later(message, None), false, Duration::ZERO);
     }
 
     /// Returns whether `peer` should pass the request on to a leader that only this client cannot reach. A leader
     /// that may only be slow gets no second copy that way.
     pub(super) fn needs_relay(&self, key: CallKey, peer: PeerIndex) -> bool {
         let (now, route_key) = (self.get_time(), self.calls[key].route_key);
+        let is_presumed_lost = |copy: RequestCopy| {
+            let suspect_since =
+                self.peers[copy.peer].suspect_since.filter(|_| self.calls[key].request.may_be_long_read());
+            now - copy.sent_at.max(suspect_since.unwrap_or_default()) >= RELAY_DELAY
+        };
         matches!(route_key, RouteKey::Shard(_))
             && self.routes.find_effective_route(route_key).is_some_and(|&Route { leader, .. }| {
                 peer != leader
                     && self.peers.is_suspect(leader)
                     && now < self.peers[leader].confirmed_until
-                    && self.find_latest_copy(key, leader).is_none_or(|copy| now - copy.sent_at >= RELAY_DELAY)
+                    && self.find_latest_copy(key, leader).is_none_or(is_presumed_lost)
             })
     }
 }

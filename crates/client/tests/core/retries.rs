@@ -214,6 +214,32 @@ fn wait_for_a_slow_answer_of_a_responsive_leader_without_repeating_the_request()
     assert_eq!(harness.results.len(), 1);
 }
 
+/// The followers would relay each further copy to the leader, which would execute it.
+#[test]
+fn relay_a_slow_scan_only_once_its_leader_stops_answering_pings() {
+    let mut harness = Harness::new();
+    harness.submit_with_options(build_list(10), Options::with_timeout(std::time::Duration::from_secs(60)));
+    let _scans = [(); 2].map(|()| harness.take_request(1));
+    let mut count_relays = |duration_ms, is_leader_silent| {
+        harness.silent_nodes = [1].into_iter().filter(|_| is_leader_silent).collect();
+        let mut relay_count = 0;
+        for _ in 0..duration_ms {
+            harness.advance_time(1);
+            while let Some(sent) = harness.requests.pop_front() {
+                assert_ne!(sent.node, 1, "{sent:?}");
+                relay_count += usize::from(sent.is_relayed);
+                if !sent.is_relayed {
+                    harness.answer(&sent, build_redirect(1));
+                }
+            }
+        }
+        relay_count
+    };
+    assert_eq!(count_relays(20_000, false), 0);
+    assert_eq!(count_relays(700, true), 0);
+    assert!(count_relays(5000, true) > 0);
+}
+
 #[test]
 fn report_retry_later_for_a_write_that_is_rejected_until_its_timeout() {
     let settings = CoreSettings { has_retry_budget: false, ..build_settings() };

@@ -393,27 +393,73 @@ fn start_surge() -> Harness {
     harness
 }
 
+/// Answers the entry node's latest request, and forgets the others.
+fn answer_latest_request(harness: &mut Harness, response: Response) {
+    let Sent { connection, request, .. } = harness.requests.pop_back().unwrap();
+    harness.requests.clear();
+    harness.core.handle_response(harness.get_now(), connection, Response { id: request.id, ..response });
+    harness.drain_effects();
+}
+
 #[test]
-fn send_immediate_calls_through_one_zone_if_one_node_does_not_help() {
-    for (result, congested_node, delay_ms, request_interval_ms, expected_nodes) in [
-        (NOT_FOUND, None, 100, 36, [2; 4]),
-        (NOT_FOUND, None, 250, 26, [2; 4]),
-        (NOT_FOUND, None, 100, 26, [5, 5, 5, 8]),
-        (NOT_FOUND, Some(NodeId(2)), 100, 36, [5, 5, 5, 8]),
-        (Err(Rejection::WrongShard(Vec::new())), None, 100, 36, [5, 5, 5, 8]),
+fn leave_the_entry_node_if_it_is_congested_or_reports_no_queue() {
+    for (congested_node, delay_ms, request_interval_ms, expected_nodes) in [
+        (None, 100, 36, [2; 4]),
+        (None, 250, 26, [2; 4]),
+        (None, 100, 26, [3, 4, 5, 7]),
+        (Some(NodeId(2)), 100, 36, [3; 4]),
     ] {
         let mut harness = start_surge();
         harness.advance_time(delay_ms);
-        let Sent { connection, request, .. } = harness.requests.pop_back().unwrap();
-        let response = Response { congested_node, request_interval_ms, ..Response::new(request.id, result) };
-        harness.core.handle_response(harness.get_now(), connection, response);
-        harness.drain_effects();
-        harness.requests.clear();
+        answer_latest_request(
+            &mut harness,
+            Response { congested_node, request_interval_ms, ..Response::new(0, NOT_FOUND) },
+        );
         for shard_ids in [3..=5, 7..=7] {
             submit_immediate_reads(&mut harness, shard_ids, 0);
         }
         assert!(harness.requests.iter().map(|sent| sent.node).eq(expected_nodes), "{:?}", harness.requests);
     }
+}
+
+#[test]
+fn keep_the_entry_node_after_a_timely_answer_that_reports_a_queue() {
+    let mut harness = start_surge();
+    submit_immediate_reads(&mut harness, 7..=7, 0);
+    answer_latest_request(&mut harness, Response { request_interval_ms: 36, ..Response::new(0, NOT_FOUND) });
+    submit_immediate_reads(&mut harness, 7..=9, 0);
+    assert!(harness.requests.iter().map(|sent| sent.node).eq([2; 3]), "{:?}", harness.requests);
+}
+
+#[test]
+fn limit_the_connections_in_use_while_the_entry_node_refuses_relays() {
+    let mut harness = start_surge();
+    let (mut attempt_count, mut nodes) = (0, std::collections::BTreeSet::new());
+    for round in 0..40 {
+        submit_immediate_reads(&mut harness, 3..=9, 0);
+        harness.advance_time(160 + round % 3 * 40);
+        nodes.clear();
+        for Sent { node, connection, request, .. } in std::mem::take(&mut harness.requests) {
+            let result = if node == 2 { Err(Rejection::WrongShard(Vec::new())) } else { NOT_FOUND };
+            let response = Response { request_interval_ms: 36, ..Response::new(request.id, result) };
+            harness.core.handle_response(harness.get_now(), connection, response);
+            harness.drain_effects();
+            nodes.insert(node);
+            attempt_count += 1;
+        }
+    }
+    assert!((2..=3).contains(&nodes.len()), "{nodes:?}");
+    // No attempt is dropped.
+    assert!(attempt_count > 40 * 7 * 2, "attempt_count is {attempt_count}");
+    let has_result = |code| {
+        harness
+            .results
+            .iter()
+            .rev()
+            .take(14)
+            .any(|(result, _)| result.as_ref().err().map(|error| error.code) == code)
+    };
+    assert!(has_result(Some(ErrorCode::RetryLater)) && has_result(None), "{:?}", harness.results);
 }
 
 #[test]
