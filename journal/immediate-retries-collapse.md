@@ -114,7 +114,9 @@ Longer relays were rejected: a node's peers are its neighbors on a ring, so the 
 |---|---|---|
 | 27 real nodes; 1,080 operations/s, and 12,960 in the surge | 3 s without a success, at most 1,600 later in the surge; 83% timed out | At least 3,700 per second, then about 9,000; 9% timed out; normal within 2 s |
 | 36 simulated nodes | 3% of the normal load, and no recovery | At least 139%, then over 500%; no timeouts in the third second after it |
-| 108 simulated nodes, before the limit of 300 ms was added | Not run | At least 77%, then 188%; no timeouts in the fifth second after it |
+| 108 simulated nodes | Not run | At least 82%, then 240%; no timeouts in the fourth second after it |
+| Nine real nodes | 2 to 4% timed out | 2% |
+| Nine real nodes of release 0.2.0, which relay over one hop | 3 or 4 s without a success | At least 368 per second, rising to 3,000 |
 
 **Failed attempts.**
 
@@ -125,8 +127,8 @@ Longer relays were rejected: a node's peers are its neighbors on a ring, so the 
 | An idle client makes its next leader the entry node | No gain; removed |
 
 **What remains.** 600 nodes were not run. There the entry node reaches few shards, so throughput in the surge rests on the direct connections, and falls to the entry node's share while the round trip exceeds 300 ms.
-A network that the normal load alone fills does not fully recover: 18 real nodes on 12,000 packets/s, which use over 11,000 before the surge, still completed only three quarters of the normal load 15 s after it, with and without this fix.
-Every operation then takes over three attempts, and those keep the queue. Nine simulated nodes with 900 packets/s each stay at a sixth of the normal load, and at a ninth without the fix.
+A network that the normal load alone fills recovers slowly or not at all: every operation then takes over three attempts, and those keep the queue.
+18 real nodes on 12,000 packets/s, which use over 11,000 before the surge, needed 14 s to return to normal. Without the fix, they still completed only three quarters of the load by then. Nine simulated nodes with 900 packets/s each stay at a sixth of the normal load, and at a ninth without the fix.
 The last two failed attempts above were aimed at this. `known_issue_keep_timing_out_after_immediate_retries_on_a_full_network` is the expected failure.
 
 **Tests.** `keep_serving_immediate_retries_on_18_nodes` was the expected failure. Also `keep_the_entry_node_after_a_timely_answer_that_reports_a_queue` and `limit_the_connections_in_use_while_the_entry_node_refuses_relays`.

@@ -33,6 +33,8 @@ the unanswered copy counted as its probe. The followers then relayed a copy ever
 
 **Fix.** A node that owes the answer to a scan or a query gets pings, like a proxy. If it misses one, such a read is relayed only 750 ms after the suspicion began.
 
+**Result.** On a busy machine, the call took 23.7 s where one scan took 22.3 s, and 26.2 s against 18.6 s in another run.
+
 **Rejected.** Joining equal reads on the node: a later read may not use an earlier snapshot.
 
 **Cost.** A ping every 100 ms during a slow read. A scan for a leader that only its client cannot reach is relayed about 250 ms later. A leader that answers no ping for a second still gets a second copy.

@@ -38,3 +38,14 @@ would admit a response of 16 MiB for each further caller. A proxy's native inter
 **Tests.** `admit_large_reads_while_another_client_keeps_opening_stalled_connections` was an expected failure with one anonymous caller. It now gives the reader another address, and requires all
 of its reads instead of half. Also `admit_large_reads_while_another_client_exceeds_the_budget_with_writes` and `admit_other_callers_while_one_holds_all_the_bodies_that_it_can`.
 `known_issue_refuse_large_reads_while_a_client_keeps_opening_stalled_connections` is the expected failure for callers with one address and role.
+
+## An attempt for one address and role
+
+Such callers differ only in whether they read, so the node would have to close stalled connections sooner. With the expected failure's 14 new connections per second:
+
+| Closed after no progress for | 3 s | 1 s | 250 ms |
+|---|--:|--:|--:|
+| Reads admitted, of 100 | 9 | 27 | 100 |
+
+**Not kept.** At 250 ms, every client that reads less than 1 MiB/s would lose its connection, and with it the answers to its writes, which [was a bug before](slow-readers-closed-as-stalled.md). One TCP retransmission would do the same.
+A client that opens connections faster would still fill the budget. Until its first progress, a slow reader cannot be told from a stalled one.
