@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
-use zonemeta_protocol::{Hello, SUPPORTED_VERSIONS, codec};
+use zonemeta_protocol::{ClusterId, Hello, SUPPORTED_VERSIONS, codec};
 
 use crate::frame_buffer::FrameBuffer;
 use crate::frame_writer::encode_frame;
@@ -113,6 +113,27 @@ pub async fn accept(
     tls: Option<&TlsContext>,
 ) -> Result<Connection, TransportError> {
     run_accepting_handshake(socket, hello, tls).await.map(Handshake::into_connection)
+}
+
+/// Like [`accept`], for a proxy of `cluster_id`. Once any proxy has answered a client of 0.2.0, that client names cluster 0
+/// in each `Hello` and refuses every other. Its `Hello` is therefore read first, and the answer to it names no cluster.
+pub async fn accept_proxy_caller(
+    socket: TcpStream,
+    cluster_id: ClusterId,
+    tls: Option<&TlsContext>,
+) -> Result<Connection, TransportError> {
+    let mut socket = authenticate_accepted_socket(socket, tls).await?;
+    let exchange = async {
+        match &mut socket {
+            Socket::Tcp(socket) => read_and_answer_hello(socket, cluster_id).await,
+            Socket::Tls(stream, _) => read_and_answer_hello(stream, cluster_id).await,
+        }
+    };
+    let (hello, remote_hello, mut buffer) =
+        run_with_timeout("the handshake", HANDSHAKE_TIMEOUT, exchange).await?;
+    validate_hello(&hello, &remote_hello, socket.get_identity())?;
+    buffer.max_frame_bytes = MAX_REQUEST_BYTES;
+    Ok(Handshake { socket, buffer, remote_hello }.into_connection())
 }
 
 /// Like [`accept`], but the result is not bound to the runtime.
@@ -322,12 +343,31 @@ async fn send_and_read_hello(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     hello: &Hello,
 ) -> Result<(Hello, FrameBuffer), TransportError> {
+    send_hello(&mut stream, hello).await?;
+    let mut reader = FrameReader::new(stream, MAX_HELLO_BYTES);
+    Ok((read_hello(&mut reader).await?, reader.buffer))
+}
+
+/// Returns the local `Hello`, then the remote one. It also answers an invalid one, so that both sides can report that.
+async fn read_and_answer_hello(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    cluster_id: ClusterId,
+) -> Result<(Hello, Hello, FrameBuffer), TransportError> {
+    let mut reader = FrameReader::new(&mut stream, MAX_HELLO_BYTES);
+    let (remote_hello, buffer) = (read_hello(&mut reader).await, reader.buffer);
+    let is_old_client = remote_hello.as_ref().is_ok_and(|remote| remote.cluster_id == Some(ClusterId(0)));
+    let hello = Hello::new((!is_old_client).then_some(cluster_id), None);
+    let send_result = send_hello(&mut stream, &hello).await;
+    let remote_hello = remote_hello?;
+    send_result?;
+    Ok((hello, remote_hello, buffer))
+}
+
+async fn send_hello(stream: &mut (impl AsyncWrite + Unpin), hello: &Hello) -> io::Result<()> {
     let mut frame = Vec::new();
     encode_frame(hello, &mut frame);
     stream.write_all(&frame).await?;
-    stream.flush().await?;
-    let mut reader = FrameReader::new(stream, MAX_HELLO_BYTES);
-    Ok((read_hello(&mut reader).await?, reader.buffer))
+    stream.flush().await
 }
 
 async fn read_hello(reader: &mut FrameReader<impl AsyncRead + Unpin>) -> Result<Hello, TransportError> {

@@ -9,8 +9,10 @@ use rustix::process::Signal;
 use serde_json::json;
 use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_protocol::{
-    ClusterChange, Condition, ErrorCode, NodeId, NodeMode, ObjectContent, PlacementRequest, PutObject,
+    ClusterChange, ClusterId, Condition, ErrorCode, Hello, NodeId, NodeMode, ObjectContent, PlacementRequest,
+    PutObject,
 };
+use zonemeta_transport::{DialOptions, TransportError, dial};
 
 use crate::cluster::{DevCluster, get_shared_cluster};
 use crate::faults::BucketModel;
@@ -246,6 +248,23 @@ fn give_caller_the_lower_of_its_own_role_and_that_of_proxy() {
             .expect_json();
         assert_eq!(body["error"]["code"], expected_code, "{body}");
     }
+}
+
+/// After its first answer from a proxy, a client of 0.2.0 names cluster 0, and checks the proxy's `Hello` as `dial` does.
+#[tokio::test]
+async fn accept_later_connections_of_client_of_version_5() {
+    let cluster = get_shared_cluster();
+    let proxy = Proxy::start(&cluster);
+    let timeout = std::time::Duration::from_secs(60);
+    let options =
+        DialOptions { connect_timeout: timeout, handshake_timeout: timeout, ..DialOptions::default() };
+    let fetch_cluster_id = async |cluster_id| {
+        let hello = Hello { wire_version: 5, ..Hello::new(cluster_id, None) };
+        dial(&proxy.address, &hello, &options).await.map(|connection| connection.remote_hello.cluster_id)
+    };
+    assert_eq!(fetch_cluster_id(Some(ClusterId(0))).await.unwrap(), None);
+    assert!(fetch_cluster_id(None).await.unwrap().is_some());
+    assert!(matches!(fetch_cluster_id(Some(ClusterId(1))).await, Err(TransportError::ForeignCluster { .. })));
 }
 
 #[test]

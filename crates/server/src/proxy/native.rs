@@ -8,9 +8,11 @@ use std::time::Duration;
 use zonemeta_client::{Client, ForwardedRequest, Forwarder, Options, PROXY_REFUSAL, ReplySink};
 use zonemeta_http::MAX_TIMEOUT_MS;
 use zonemeta_protocol::{
-    EncodedOperation, Hello, Operation, Output, Rejection, Reply, Request, RequestBody, Response,
+    EncodedOperation, Operation, Output, Rejection, Reply, Request, RequestBody, Response,
 };
-use zonemeta_transport::{FrameReader, FrameSender, Role, TransportError, accept, create_frame_queue};
+use zonemeta_transport::{
+    FrameReader, FrameSender, Role, TransportError, accept_proxy_caller, create_frame_queue,
+};
 
 use super::Proxy;
 use crate::frontend::{Monitored, RequestWeight, load};
@@ -39,10 +41,9 @@ impl Proxy {
         let (frontend, remote_address) = (self.frontend.clone(), socket.remote_address);
         // The caller must be able to verify the cluster of everything that this connection will carry.
         let Some(&cluster_id) = self.cluster_id.get() else { return };
-        let hello = Hello::new(Some(cluster_id), None);
         let admission = frontend.admit_connection(
             socket,
-            |socket| accept(socket, &hello, frontend.get_tls()),
+            |socket| accept_proxy_caller(socket, cluster_id, frontend.get_tls()),
             |stream| stream.remote_role,
         );
         let Some((stream, _permit)) = admission.await else { return };
