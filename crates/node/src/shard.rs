@@ -206,7 +206,7 @@ impl Shard {
             write_rate,
             size_bytes: estimate_range_bytes(&*context.engine, &self.replica.get_descriptor().range),
             is_load_divisible: (read_rate > 0 || write_rate > 0) && meter.find_median().is_some(),
-            are_voters_caught_up: self.replica.are_voters_caught_up(),
+            are_voters_caught_up: self.replica.are_voters_caught_up(context),
             is_extra_copy_complete: self.replica.is_extra_copy_complete(),
             standby_nodes: self.replica.find_standby_nodes(),
             single_voter_time_s: self.replica.measure_single_voter_time(context).as_secs() as u32,

@@ -73,7 +73,7 @@ impl Worker {
                     && !matches!(shard.replica.get_leader_hint(&self.context), LeaderHint::Known(_))
             }),
             under_replicated_count: count_shards(&|shard| {
-                shard.is_leader() && !shard.replica.are_voters_caught_up()
+                shard.is_leader() && !shard.replica.are_voters_caught_up(&self.context)
             }),
             unreported_count: controller.map_or(0, Shard::get_unreported_count) as u64,
             is_controller_silent: self.is_controller_silent(),

@@ -166,6 +166,23 @@ fn resume_link_whose_only_arbiter_was_decommissioned_only_after_waiver() {
     cluster.wait_until("the peer is ready", |cluster| cluster.is_ready(peer));
 }
 
+#[test]
+fn count_live_voter_behind_suspended_link_as_not_caught_up() {
+    let (mut cluster, [survivor, peer, arbiter]) = start_outage_with_only_arbiter();
+    cluster[arbiter].power_off();
+    remove_node_from_map(&mut cluster, survivor, arbiter);
+    cluster[peer].power_on();
+    cluster.run_for(5 * SECOND);
+    let count_under_replicated = |cluster: &Cluster| {
+        cluster.sum_statistic(&[survivor], |statistics| statistics.under_replicated_count)
+    };
+    let leader_count = cluster.sum_statistic(&[survivor], |statistics| statistics.leader_count);
+    assert!(leader_count > 0 && !cluster.is_ready(peer));
+    assert_eq!(count_under_replicated(&cluster), leader_count);
+    waive_node(&mut cluster, survivor, arbiter);
+    cluster.wait_until("the peer has caught up", |cluster| count_under_replicated(cluster) == 0);
+}
+
 /// journal/decommission-removes-needed-arbiter.md has the argument.
 #[test]
 #[should_panic(expected = "the link waited for a waiver")]

@@ -144,9 +144,14 @@ impl Replica {
     }
 
     /// Whether this replica leads, and every other voter is live and receives entries as they are proposed.
-    pub fn are_voters_caught_up(&self) -> bool {
+    /// One behind a suspended link receives none, however few it lacks.
+    pub fn are_voters_caught_up(&self, context: &ReplicaContext) -> bool {
+        let is_linked =
+            |voter: &Member| context.rollback.suspensions.find_link(voter.id.get_node_id()).is_none();
         let mut voters = self.header.membership.iter_voters();
-        voters.all(|voter| voter.id == self.header.replica_id || self.is_follower_current(voter))
+        voters.all(|voter| {
+            voter.id == self.header.replica_id || self.is_follower_current(voter) && is_linked(voter)
+        })
     }
 
     /// Whether this replica leads, and the learner on the descriptor's `extra_copy` has its rows.

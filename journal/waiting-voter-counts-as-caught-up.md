@@ -1,0 +1,12 @@
+# A voter behind a suspended link counted as caught up
+
+An independent model-run test of the operator's tools found it by reading, and showed it on three nodes.
+
+- **Symptom.** A returned voter waited for [a removed arbiter](decommission-removes-needed-arbiter.md), and took part in none of its four groups.
+  `admin plan` counted only one of them as under-replicated, in every run. The upgrade procedure, `admin drain`, an alert and the removal of
+  third copies rely on that count. In these runs the one group kept the drain waiting; why it differed is not diagnosed.
+- **Cause.** A leader took a follower for caught up if its heartbeats arrived and it lacked few bytes. A suspended link carries heartbeats, but no entries.
+- **Fix.** A voter does not count while the leader's link to it is suspended. That changes only what the leader reports.
+- **Limit.** By reading, a leader whose own link has resumed can still count a voter that waits for the third, until it has missed 128 KiB to 2 MiB of
+  entries. That voter's node answers `/health` with 503, and `status` names the wait.
+- **Test.** `count_live_voter_behind_suspended_link_as_not_caught_up`.
