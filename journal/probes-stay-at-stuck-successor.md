@@ -7,10 +7,15 @@
 **Cause.** The stuck node answered pings, so it was not suspect. A call that it left unanswered chose the next voter, but only for its own next copy. While a shard has no known leader, only one call probes, and the end of
 its attempt passes that role to the newest call, which started at the stuck node again.
 
-**Fix.** A call whose attempt ends during a search passes its choice to the search's next probe.
+Likewise, calls of a single attempt never left a stuck leader.
 
-**Limit.** A call leaves a node only after 250 ms without its answer, so a client whose calls all end sooner does not.
+**Fix.** That choice also becomes the shard's presumed leader. A wrong one costs a redirect. Immediate retries change it only during a search, so that an overload opens no further connections.
 
-**Cost.** None.
+**First attempt.** Passing the choice to the search's next probe. That fixed the seed, but not the calls of a single attempt.
 
-**Test.** `leave_stuck_successor_while_new_calls_keep_arriving`. Without the fix, it asks only the stuck node, also if it runs for 9 s. The seed passes with the fix enabled from its last fault on.
+**What remains.** A call leaves a node only after 250 ms without its answer, so a client whose calls all end sooner stays. The limit keeps a slow request from looking like a stuck worker, and a ping does not tell them apart.
+Refusing pings on a node that counts as down would, but changes every client's failover, and was not tried. `known_issue_stay_at_stuck_successor_with_short_timeouts` shows it. Use a timeout of 400 ms or more, or stop the node.
+
+**Cost.** After a request that takes longer than its attempt on an otherwise idle shard, other calls can take one redirect.
+
+**Tests.** `leave_stuck_successor_while_new_calls_keep_arriving` and `leave_stuck_leader_with_single_attempts`.

@@ -109,10 +109,6 @@ impl Router {
         self.leave_search(key);
         let now = self.get_time();
         let call = &mut self.calls[key];
-        // The newest waiter probes next, and would ask the peer that this call has just left.
-        if let Some(search) = self.searches.get_mut(&call.route_key) {
-            search.next_peer = call.next_peer.take().or(search.next_peer);
-        }
         call.attempts.record_failure(is_timeout);
         let failure_count = call.attempts.get_total();
         if failure_count >= call.options.max_attempts || now >= call.deadline {
@@ -201,8 +197,7 @@ impl Router {
 
     fn select_peer(&mut self, key: CallKey) -> Option<PeerIndex> {
         let call = &mut self.calls[key];
-        let next_peer = call.next_peer.or_else(|| self.searches.get(&call.route_key)?.next_peer);
-        if let Some(peer) = next_peer.filter(|&peer| !self.peers.is_suspect(peer)) {
+        if let Some(peer) = call.next_peer.filter(|&peer| !self.peers.is_suspect(peer)) {
             return Some(peer);
         }
         let route = self.routes.find_effective_route(call.route_key)?;

@@ -323,22 +323,37 @@ impl Router {
                 Some(route) => {
                     self.calls[key].relaying_peer = Some(route.select_next_peer(&self.peers, peer))
                 }
-                None => self.rotate_peer(key, peer),
+                None => self.rotate_after_timeout(key, peer),
             }
         }
         self.fail_attempt(key, build_retry_later(message, None), silent_peer.is_some(), Duration::ZERO);
     }
 
-    /// Directs the call's next copy to a peer other than `previous`, unless that has just served the shard.
-    fn rotate_peer(&mut self, key: CallKey, previous: PeerIndex) {
+    /// Also redirects the shard's other calls, because this one may end or wait behind a newer prober. Immediate retries
+    /// do so only in a search: under overload, their timeouts would move whole shards to further connections.
+    fn rotate_after_timeout(&mut self, key: CallKey, previous: PeerIndex) {
+        let Some(next_peer) = self.rotate_peer(key, previous) else { return };
+        let call = &self.calls[key];
+        if matches!(call.route_key, RouteKey::Shard(_))
+            && (call.options.retry == RetryPolicy::Backoff || self.searches.contains_key(&call.route_key))
+            && let Some(route) = self.routes.find_route(call.route_key)
+        {
+            route.leader = next_peer;
+        }
+    }
+
+    /// Directs the call's next copy to a peer other than `previous`, unless that has just served the shard. Returns that peer.
+    fn rotate_peer(&mut self, key: CallKey, previous: PeerIndex) -> Option<PeerIndex> {
         let (now, call) = (self.core_context.now.monotonic, &mut self.calls[key]);
-        let Some(route) = self.routes.find_route(call.route_key) else { return };
+        let route = self.routes.find_route(call.route_key)?;
         let is_confirmed = call.route_key != RouteKey::AnyNode
             && route
                 .last_success
                 .is_some_and(|(time, peer)| peer == previous && now - time < LEADER_CONFIRMATION_TIME);
-        if !is_confirmed && route.find_responsive_peer(&self.peers) == Some(previous) {
-            call.next_peer = Some(route.select_next_peer(&self.peers, previous));
+        if is_confirmed || route.find_responsive_peer(&self.peers) != Some(previous) {
+            return None;
         }
+        call.next_peer = Some(route.select_next_peer(&self.peers, previous));
+        call.next_peer
     }
 }

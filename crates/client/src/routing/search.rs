@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
 
-use crate::keys::{CallKey, PeerIndex};
+use crate::keys::CallKey;
 
 /// Probes are spaced by half of the search's age, within these limits. A replica that expects an election
 /// holds a probe until the election ends, so the interval rarely delays a failover.
@@ -18,26 +18,17 @@ pub(super) struct Search {
     /// Oldest first. May name a call twice, and calls that have stopped waiting.
     pub waiters: VecDeque<CallKey>,
     pub next_probe_at: MonotonicTime,
-    /// Where a call whose attempt has ended would have sent its next copy. It receives the next probe of any call.
-    pub next_peer: Option<PeerIndex>,
     /// When the first probe was sent.
     started_at: Option<MonotonicTime>,
 }
 
 impl Search {
     pub fn new(prober: CallKey) -> Search {
-        Search {
-            prober,
-            waiters: VecDeque::new(),
-            next_probe_at: MonotonicTime::default(),
-            next_peer: None,
-            started_at: None,
-        }
+        Search { prober, waiters: VecDeque::new(), next_probe_at: MonotonicTime::default(), started_at: None }
     }
 
     /// The second probe needs no delay: a failover asks the successor, then the winner of the election.
     pub fn record_probe(&mut self, now: MonotonicTime) {
-        self.next_peer = None;
         match self.started_at {
             None => self.started_at = Some(now),
             Some(started_at) => {

@@ -242,13 +242,12 @@ fn leave_relaying_follower_that_answers_only_later_requests() {
     assert!(has_left_follower, "the put waits only for node {}", relayed.node);
 }
 
-/// Node 1 has failed. Node 2 answers pings, but the worker of the shard is stuck. Each prober is a new call.
-#[test]
-fn leave_stuck_successor_while_new_calls_keep_arriving() {
+/// Node 1 has failed. Node 2 answers pings, but the worker of the shard is stuck. Starts a read every 100 ms.
+fn assert_third_voter_is_asked(read_count: usize, timeout: Duration) {
     let mut harness = Harness::new();
     harness.silent_nodes.insert(1);
-    let has_asked_third_voter = (0..40).any(|_| {
-        harness.submit_with_options(build_slot_read(0), Options::with_timeout(Duration::from_secs(10)));
+    let has_asked_third_voter = (0..read_count).any(|_| {
+        harness.submit_with_options(build_slot_read(0), Options::with_timeout(timeout));
         harness.submit(Operation::CallNode { node_id: NodeId(2), body: Box::new(RequestBody::Ping) });
         harness.advance_time(100);
         harness
@@ -256,7 +255,37 @@ fn leave_stuck_successor_while_new_calls_keep_arriving() {
             .drain(..)
             .any(|sent| sent.node == 3 && matches!(sent.request.body, RequestBody::Shard(..)))
     });
-    assert!(has_asked_third_voter, "every call waits for node 2");
+    assert!(has_asked_third_voter, "every call waits for node 2; timeout is {timeout:?}");
+}
+
+#[test]
+fn leave_stuck_successor_while_new_calls_keep_arriving() {
+    for timeout_ms in [400, 1_000, 10_000] {
+        assert_third_voter_is_asked(40, Duration::from_millis(timeout_ms));
+    }
+}
+
+#[test]
+#[should_panic(expected = "every call waits for node 2")]
+fn known_issue_stay_at_stuck_successor_with_short_timeouts() {
+    assert_third_voter_is_asked(100, Duration::from_millis(200));
+}
+
+/// No call has a second attempt.
+#[test]
+fn leave_stuck_leader_with_single_attempts() {
+    let mut harness = Harness::new();
+    let has_left_leader = (0..20).any(|_| {
+        harness.submit_with_options(build_slot_read(0), Options::with_timeout(Duration::from_millis(300)));
+        harness.advance_time(50);
+        harness.submit(Operation::CallNode { node_id: NodeId(1), body: Box::new(RequestBody::Ping) });
+        harness.advance_time(50);
+        harness
+            .requests
+            .drain(..)
+            .any(|sent| sent.node != 1 && matches!(sent.request.body, RequestBody::Shard(..)))
+    });
+    assert!(has_left_leader, "every call waits for node 1");
 }
 
 /// The three former voters are cut off from their peers, but answer the client, so none is suspect.
