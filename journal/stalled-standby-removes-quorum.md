@@ -8,6 +8,6 @@
 
 **Fix.** It covers the standbys that vote.
 
-**Cost.** Such a node stays live, so its other shards do not fail over while the first stall lasts. A standby that has missed its removal can have the same effect.
+**Cost.** Such a node stays live, so its other shards do not fail over while the first stall lasts. [A standby that had missed its removal](stale-standby-keeps-stalled-node-live.md) had the same effect.
 
 **Test.** `serve_reads_with_needed_standby_whose_engine_accepts_no_write`, which failed before.

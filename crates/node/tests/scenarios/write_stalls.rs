@@ -4,7 +4,7 @@ use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
 use crate::moves::{move_to_new_node, start_move, wait_for_move};
-use crate::standbys::wait_for_standbys;
+use crate::standbys::{Outage, start_with_standbys, wait_for_standbys};
 
 #[test]
 fn fail_over_from_second_node_whose_engine_accepts_no_write() {
@@ -58,4 +58,23 @@ fn serve_reads_with_needed_standby_whose_engine_accepts_no_write() {
     }
     assert!(!cluster.is_ready(leader));
     assert_eq!(cluster.get_value(SHARD, "key"), Some(1));
+}
+
+/// Its old membership could otherwise keep the node live for good.
+#[test]
+fn remove_standby_that_missed_its_removal_once_the_engine_accepts_no_write() {
+    let Outage { mut cluster, absent, standbys: [stale, _], .. } = start_with_standbys(|_| ());
+    let has_standby = |cluster: &Cluster| {
+        let workers = &cluster[stale].get_node().unwrap().workers;
+        workers.iter().flat_map(|worker| worker.inspect_standbys()).any(|standby| standby.shard_id == SHARD)
+    };
+    let isolation = cluster.network.isolate_node(stale);
+    cluster[absent].power_on();
+    wait_for_standbys(&mut cluster, Vec::new());
+    cluster.run_for(5 * SECOND);
+    cluster.network.remove_rule(isolation);
+    cluster.assert_throughout(5 * SECOND, "the idle standby stays", has_standby);
+    cluster[stale].disk.set_engine_faults(EngineFaults { write_pressure: 1.5, ..Default::default() });
+    cluster.run_for(3 * SECOND);
+    assert!(!has_standby(&cluster), "the standby has not learned of its removal");
 }

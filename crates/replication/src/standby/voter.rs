@@ -21,7 +21,7 @@ use crate::replica::{
 use crate::rollback::{Bound, Configuration, LocalVoter, ReplicaKey, VoterState};
 use crate::{LogRecord, Replica, ReplicaContext, ReplicaId, ShardMessage};
 
-/// A standby with entries or a survey asks whether it is removed once no leader has contacted it for this long.
+/// A standby that needs its voters asks whether it is removed once no leader has contacted it for this long.
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -392,8 +392,13 @@ impl Standby {
         }
     }
 
+    /// While the node accepts no write, [`Standby::is_needed_for_quorum`] needs the voters' heartbeats, and must not rely
+    /// on the membership of a standby that has missed its removal.
     fn needs_voters(&self, context: &ReplicaContext) -> bool {
-        !self.is_removed() && (self.has_entries() || context.rollback.has_survey(self.get_key()))
+        !self.is_removed()
+            && (self.has_entries()
+                || context.rollback.has_survey(self.get_key())
+                || context.view.disk.is_rejecting_writes())
     }
 
     /// The map may know of voters that came after the standby's configuration.
