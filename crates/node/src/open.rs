@@ -60,6 +60,11 @@ pub fn open_node(
                 tracing::error!(reason, "the disk is corrupt; rebuilding its replicas from their peers");
                 disk.abandon()?;
             }
+            // The block may only have failed one read, on every voter at once. If its damage lasts, the next attempt
+            // restores the replicas' own rows from the manifest.
+            Err(StorageError::DamagedRows(block)) => {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, format!("cannot read {block}")).into());
+            }
             result => return result.map(|node| Opened::Member(Box::new(node))),
         }
     }

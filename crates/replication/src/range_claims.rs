@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
 use zonemeta_protocol::{Position, PositionRange, ShardId};
-use zonemeta_storage::{Engine, KeySpan, StorageError, StorageResult};
+use zonemeta_storage::{Engine, KeySpan, StorageResult};
 
 pub(crate) use self::old_rows::OldRows;
 use crate::replica_rows::load_replicas;
@@ -28,15 +28,9 @@ pub struct RangeClaims {
 }
 
 impl RangeClaims {
-    /// Blocks. Damage to the replicas' own rows is corruption here, because no peer has them.
+    /// Blocks.
     pub fn load(engine: &dyn Engine) -> StorageResult<RangeClaims> {
-        let load_rows = || Ok((load_replicas(engine)?, OldRows::load_row(engine)?));
-        let (replicas, old_rows) = load_rows().map_err(|error| match error {
-            StorageError::DamagedRows(block) => {
-                StorageError::Corruption(format!("{block} holds replica headers"))
-            }
-            error => error,
-        })?;
+        let (replicas, old_rows) = (load_replicas(engine)?, OldRows::load_row(engine)?);
         let descriptors = replicas.into_iter().map(|(header, _)| header.descriptor);
         let ranges = descriptors.map(|descriptor| (descriptor.id, descriptor.range)).collect();
         Ok(RangeClaims {

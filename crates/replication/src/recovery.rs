@@ -252,7 +252,6 @@ impl LogReplay {
     /// Applies the committed splits that the engine has lost, because their children may already have voted and
     /// acknowledged entries. The effects in `context` are discarded. Blocks.
     pub fn replay_splits(&mut self, mut context: ReplicaContext) -> StorageResult<()> {
-        // This reads the headers first, and reports damage to them as corruption.
         context.claims = Arc::new(RangeClaims::load(&*context.engine)?);
         self.restore_archives(&*context.engine)?;
         context.tombstones = Arc::new(Tombstones::load(&*context.engine)?);

@@ -249,14 +249,41 @@ fn flush_applied_tail_without_checkpoint() {
     assert_eq!(cluster[third].exit_error, None);
 }
 
+/// The start fails as after any read error, which the server repeats until the peers can rebuild the node.
+fn restart_with_unreadable_headers(cluster: &mut Cluster, node_id: NodeId) {
+    cluster[node_id].cycle_power();
+    for engine in cluster[node_id].disk.engines.borrow().values() {
+        engine.damage_span((vec![REPLICA_FAMILY], vec![REPLICA_FAMILY + 1]));
+    }
+    cluster.run_for(SECOND);
+    let error = cluster[node_id].exit_error.take();
+    assert!(error.as_ref().is_some_and(|error| error.contains("cannot read")), "{error:?}");
+}
+
+#[test]
+fn keep_disks_whose_replica_headers_are_unreadable_for_one_start() {
+    let (mut cluster, node_ids) = Cluster::start();
+    cluster.put_values(SHARD, 5, 1);
+    for node_id in node_ids {
+        restart_with_unreadable_headers(&mut cluster, node_id);
+    }
+    for node_id in node_ids {
+        cluster[node_id].disk.engines.borrow().values().for_each(|engine| engine.clear_damage());
+        cluster[node_id].cycle_power();
+    }
+    cluster.assert_recovery();
+    cluster.assert_disk_counts(None);
+}
+
 #[test]
 fn abandon_disk_whose_replica_headers_are_damaged_without_a_copy() {
     let (mut cluster, [.., third]) = Cluster::start();
     cluster.put_values(SHARD, 5, 1);
+    restart_with_unreadable_headers(&mut cluster, third);
+    let fs = std::sync::Arc::new(cluster[third].disk.fs.clone());
+    zonemeta_node::Disk::abandon_unreadable(fs, &cluster[third].settings.data_directory, third, [7, 8])
+        .unwrap();
     cluster[third].cycle_power();
-    for engine in cluster[third].disk.engines.borrow().values() {
-        engine.damage_span((vec![REPLICA_FAMILY], vec![REPLICA_FAMILY + 1]));
-    }
     cluster.assert_recovery();
     cluster.assert_disk_counts(Some(third));
 }
