@@ -150,16 +150,20 @@ impl Disk {
     }
 
     /// Returns the stored map, or that of `initial_cluster` if there is none. The controller supplies what it lacks.
-    pub(crate) fn read_map(&self, initial_cluster: &InitialCluster) -> StorageResult<ClusterMap> {
+    /// The flag says that the file has a read error, which may pass.
+    pub(crate) fn read_map(&self, initial_cluster: &InitialCluster) -> StorageResult<(ClusterMap, bool)> {
         match self.read_file::<ClusterMap>(MAP_FILE_NAME) {
-            Ok(map) if map.cluster_id == initial_cluster.map.cluster_id => return Ok(map),
+            Ok(map) if map.cluster_id == initial_cluster.map.cluster_id => return Ok((map, false)),
             Ok(_) => {}
             Err(StorageError::Corruption(reason)) => tracing::error!(reason, "ignoring the stored map"),
-            Err(error) if error.is_unreadable() => tracing::error!(%error, "ignoring the stored map"),
+            Err(error) if error.is_unreadable() => {
+                tracing::error!(%error, "ignoring the stored map");
+                return Ok((initial_cluster.map.clone(), true));
+            }
             Err(StorageError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(error),
         }
-        Ok(initial_cluster.map.clone())
+        Ok((initial_cluster.map.clone(), false))
     }
 
     /// Returns the version and the entries of the stored catalog, if there is a readable one of `cluster_id`.
@@ -300,7 +304,7 @@ impl Disk {
         match self.read_file(ABANDONMENT_MAP_FILE_NAME) {
             Ok(stored_map) => Ok(Some(stored_map)),
             Err(StorageError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
-                let map =
+                let (map, _) =
                     self.read_map(self.identity.initial_cluster.as_ref().expect("the node has joined"))?;
                 self.write_file(ABANDONMENT_MAP_FILE_NAME, &map).map(|()| Some(map))
             }

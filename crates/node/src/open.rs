@@ -104,11 +104,8 @@ fn recover_node(
         _ => {}
     }
 
-    let map = Arc::new(SharedMap::new(
-        disk.read_map(&initial_cluster)?,
-        disk.load_cluster_version()?,
-        settings.initial_nodes.clone(),
-    ));
+    let (map, was_map_unreadable) = disk.read_map(&initial_cluster)?;
+    let map = Arc::new(SharedMap::new(map, disk.load_cluster_version()?, settings.initial_nodes.clone()));
     verify_zone(settings, &map.get_map().nodes)?;
     let create_context = |view, seed| {
         let settings = settings.replication.clone();
@@ -145,6 +142,7 @@ fn recover_node(
         settings: settings.clone(),
         initial_cluster,
         map: map.clone(),
+        was_map_unreadable,
         assignment: assignment.clone(),
         recovery_fence: Default::default(),
         disk: disk.clone(),

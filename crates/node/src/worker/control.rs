@@ -259,7 +259,9 @@ impl Worker {
         let job = Job::new(false, move |_| {
             let previous = node.map.get_map();
             let map = node.map.update_map(update);
-            if is_write_due || is_restart_affected(&previous, &map, node.settings.node_id) {
+            if (is_write_due || is_restart_affected(&previous, &map, node.settings.node_id))
+                && !node.may_have_later_map_file(&map)
+            {
                 node.disk.write_map(&map)?;
             }
             is_updating.store(false, Ordering::Release);

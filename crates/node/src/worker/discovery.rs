@@ -12,7 +12,7 @@ use zonemeta_protocol::{
     RequestBody, ShardId,
 };
 
-use super::Worker;
+use super::{NodeContext, Worker};
 use crate::Effect;
 use crate::redirect::build_map_page;
 
@@ -20,6 +20,8 @@ use crate::redirect::build_map_page;
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each new target costs a connection, so a node cycles through this many, and replaces one after each cycle.
 const TARGET_COUNT: usize = 8;
+/// In ticks. A read of a bad sector can take seconds, during which other updates of the map are dropped.
+const MAP_REREAD_TICK_COUNT: usize = 4;
 const DUPLICATE_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -27,6 +29,13 @@ pub(super) struct Discovery {
     pub controller_silent_since: MonotonicTime,
     exchange_count: usize,
     duplicate_warning_at: MonotonicTime,
+}
+
+impl NodeContext {
+    /// Whether the map file may be later than `map`. It may then have the only addresses of the controller's voters.
+    pub(super) fn may_have_later_map_file(&self, map: &ClusterMap) -> bool {
+        self.was_map_unreadable && map.version == self.initial_cluster.map.version
+    }
 }
 
 impl Worker {
@@ -43,6 +52,20 @@ impl Worker {
             }
         }
         self.merge_registry(registry);
+        self.reread_stored_registry();
+    }
+
+    fn reread_stored_registry(&mut self) {
+        if self.node.may_have_later_map_file(&self.context.map)
+            && self.discovery.exchange_count.is_multiple_of(MAP_REREAD_TICK_COUNT)
+        {
+            let node = self.node.clone();
+            self.update_map(move |map| {
+                if let Ok((stored, _)) = node.disk.read_map(&node.initial_cluster) {
+                    map.merge_registry(&stored);
+                }
+            });
+        }
     }
 
     fn warn_of_duplicates(&mut self) {

@@ -70,6 +70,8 @@ pub(crate) struct NodeContext {
     pub settings: NodeSettings,
     pub initial_cluster: Arc<InitialCluster>,
     pub map: Arc<SharedMap>,
+    /// Whether a read error has made the start use the map of `initial_cluster`.
+    pub was_map_unreadable: bool,
     pub assignment: Arc<WorkerAssignment>,
     pub recovery_fence: Mutex<RecoveryFence>,
     pub disk: Disk,

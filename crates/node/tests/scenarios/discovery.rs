@@ -36,6 +36,35 @@ fn take_nodes_only_from_newer_valid_registry_of_own_cluster() {
     }
 }
 
+/// Returns a later version of the node's map, which has `node_id` too.
+fn build_map_with_node(cluster: &Cluster, node_id: NodeId) -> ClusterMap {
+    let mut map = ClusterMap::clone(&cluster[NODE].get_node().unwrap().map.get_map());
+    map.version += 1;
+    map.insert_nodes(vec![NodeInfo { id: node_id, zone: "zone-1".into(), address: "node:1".into() }]);
+    map
+}
+
+#[test]
+fn keep_and_use_stored_registry_that_a_start_could_not_read() {
+    let (mut cluster, _) = Cluster::start();
+    let later = build_map_with_node(&cluster, NodeId(9));
+    cluster[NODE].get_node().unwrap().map.update_map(|map| *map = later);
+    // Each added node makes the node write its map.
+    let registry = build_map_with_node(&cluster, NodeId(10));
+    exchange_registry(&mut cluster, registry).unwrap();
+    let path = cluster[NODE].settings.data_directory.join("map");
+    cluster[NODE].cycle_power();
+    cluster[NODE].disk.fs.set_unreadable_file(Some(&path));
+    cluster.run_for(SECOND);
+    let registry = build_map_with_node(&cluster, NodeId(11));
+    assert_eq!(registry.find_node(NodeId(9)), None);
+    exchange_registry(&mut cluster, registry).unwrap();
+    cluster[NODE].disk.fs.set_unreadable_file(None);
+    cluster.run_for(8 * SECOND);
+    let map = cluster[NODE].get_node().unwrap().map.get_map();
+    assert_eq!([9, 10, 11].map(|id| map.find_node(NodeId(id)).is_some()), [true; 3]);
+}
+
 #[test]
 fn announce_moved_controller_that_no_delta_has_reported() {
     let (mut cluster, _) = Cluster::start();
