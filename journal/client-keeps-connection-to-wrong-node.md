@@ -19,10 +19,15 @@ The wrong node answered every request with a redirect, so it never became suspec
 A connection whose `Hello` names another node ends at the first request after 2 s. That leaves time to fetch a map, and the next
 dial resolves the name again. Refusing the connection at once would strand a client whose nodes were all replaced at the same addresses.
 
+Two voters that exchanged their registered addresses had the same effect: 53 of 89 calls failed. Here the map was stale, but each
+redirect named a known member. The redials alone ended the failures, but left calls at about a second each. A redirect to the
+address that sent it now refreshes the map.
+
 ## Cost
 
 While a registered address belongs to another node, a client that uses it reconnects every 2 s.
 
 ## Test
 
-`redial_address_at_which_other_node_has_answered` in `crates/client/tests/sockets.rs`.
+`redial_address_at_which_other_node_has_answered` in `crates/client/tests/sockets.rs`, and
+`refresh_map_when_address_redirects_to_itself` in `crates/client/tests/core/reachability.rs`.

@@ -72,7 +72,8 @@ impl Router {
         });
         // A replica that is cut off names no leader, and the others may have been replaced.
         let is_stale = match leader {
-            Some(_) => leader_peer.is_none_or(|peer| !route.members.contains(&peer)),
+            // No node names itself, so such a redirect comes from another node at the leader's former address.
+            Some(_) => leader_peer.is_none_or(|peer| peer == copy.peer || !route.members.contains(&peer)),
             // Former voters that reach no peer may all still answer this client.
             None if route.leaderless_since.is_some_and(|since| now - since >= ELECTION_TIME) => true,
             // With standbys, both followers can be cut off from a leader that this client suspects.

@@ -298,3 +298,13 @@ fn refresh_map_when_every_member_answers_without_leader() {
     };
     run_operation(&mut Harness::new(), build_slot_read(0), &map, answer_read).unwrap();
 }
+
+/// Nodes 1 and 2 have exchanged their addresses, so the follower at the leader's former address names that leader.
+#[test]
+fn refresh_map_when_address_redirects_to_itself() {
+    let mut harness = Harness::new();
+    harness.submit(build_slot_read(0));
+    harness.answer_next(1, Err(Rejection::NotLeader { leader: Some(NodeId(1)) }));
+    let is_refresh = |body: &RequestBody| matches!(body, RequestBody::GetMap { .. });
+    assert!(harness.requests.iter().any(|sent| is_refresh(&sent.request.body)), "{:?}", harness.requests);
+}
