@@ -1,6 +1,8 @@
 //! The waits of docs/guarantees.md. Each `known_issue_` test asserts a failover within 10 s, and is expected to fail, but
 //! only after the status has named the nodes and their waiver has ended the wait. journal/necessary-waits.md has the proofs.
 
+use std::time::Duration;
+
 use zonemeta_protocol::{Directives, NodeId, Reply, RequestBody, ShardChange, ShardId};
 
 use crate::catch_up::restart_after_missed_writes;
@@ -61,6 +63,40 @@ fn known_issue_wait_when_voter_restarts_just_after_zone_loss() {
     cluster.run_for(300 * MILLISECOND);
     cluster[second].cycle_power();
     assert_no_wait(&mut cluster);
+}
+
+/// The absent voter sends only heartbeats, so the target of the rebuild takes it for live at first. That target restarts
+/// `delay` after its promotion, and then a standby fails.
+fn restart_rebuilt_voter_beside_data_cut(delay: Duration) {
+    let (mut cluster, [leader, follower, absent]) =
+        Cluster::start_with(0, |settings| settings.replication.standby_delay = 3 * SECOND);
+    let standbys = [leader, follower].map(|node_id| cluster.add_node(node_id));
+    cluster.put_value(SHARD, LOWER_KEY, 1);
+    cluster
+        .network
+        .hold_packets(move |header| header.has_endpoint(absent) && header.kind != Kind::NodeHeartbeat);
+    wait_for_standbys(&mut cluster, standbys.into());
+    let target = cluster.add_node(follower);
+    cluster[follower].power_off();
+    cluster.run_for(10 * SECOND);
+    start_move(&mut cluster, SHARD, follower, target);
+    wait_for_move(&mut cluster, SHARD, follower, target);
+    cluster.run_for(delay);
+    cluster[target].cycle_power();
+    cluster.run_for(10 * SECOND);
+    power_off_nodes(&mut cluster, &[absent, standbys[1]]);
+    assert_no_wait(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the shard waited for its named nodes")]
+fn known_issue_wait_when_rebuilt_voter_restarts_while_absent_one_sends_heartbeats() {
+    restart_rebuilt_voter_beside_data_cut(SECOND);
+}
+
+#[test]
+fn restart_rebuilt_voter_once_it_counts_the_absent_one_as_down() {
+    restart_rebuilt_voter_beside_data_cut(5 * SECOND);
 }
 
 #[test]
