@@ -25,3 +25,6 @@ Another model, which wrote none of them, reviewed these.
 | `89812da` | The simulator's waits | Restored. Status began to name the failed voter during a wait for a snapshot, so that wait passed as one that a waiver ends, and got 20 s instead of 10. It could also trigger the waiver of a retired node. The simulator now reads `list_waivable_nodes`, which is the earlier list. `assert_repair_wait` checks the difference |
 | `178b2df` | A shard without a leader at the deadline, while another waits | The original check was wrong: it took a transfer of leadership for an outage. Its replacement also accepted an outage that began in the last 200 ms, and that only the following waiver ended. Such a shard must now serve again within 200 ms, before any waiver (`accept_transfer_at_deadline_only_if_shard_serves_again`) |
 | `90e96e9` | `end_stall_only_after_lasting_pressure_on_peers`, from 15 to 17 s | Stays. It asserts the state at every second, so it is as exact as before, and follows a [deliberate change](second-write-stall-keeps-leaders.md) from 3 to 4.5 s. With 3 s, `fail_over_from_second_node_whose_engine_accepts_no_write` fails. No guarantee has that delay |
+
+A second reader found that this last check looked at each shard only after it had waited for the previous one, so a long outage that ended during that wait passed. It now checks all shards
+before it waits (`reject_outage_that_ends_during_the_wait_for_another_shard`).

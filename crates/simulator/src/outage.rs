@@ -131,18 +131,22 @@ impl World {
     /// within [`MAX_TRANSFER_TIME`] before it, and serve again within that time after it, without a waiver.
     fn wait_for_transfers(&mut self, shard_ids: &[ShardId]) -> CheckResult {
         let deadline = self.get_time();
-        for shard_id in shard_ids {
-            self.activity.add_count("transfers_at_deadline", 1);
-            let has_served_after = |world: &World, time: Nanos| {
-                world.invariants.served_at.get(shard_id).is_some_and(|&served_at| served_at > time)
-            };
-            if !has_served_after(self, deadline.saturating_sub(MAX_TRANSFER_TIME))
-                || !self.run_until(deadline + MAX_TRANSFER_TIME, |world| has_served_after(world, deadline))?
-            {
-                return Err(format!("shard {shard_id} may not wait"));
+        let check_service_after = |world: &World, time: Nanos| {
+            let has_served =
+                |id| world.invariants.served_at.get(id).is_some_and(|&served_at| served_at > time);
+            match shard_ids.iter().find(|id| !has_served(*id)) {
+                Some(shard_id) => Err(format!("shard {shard_id} may not wait")),
+                None => Ok(()),
             }
+        };
+        check_service_after(self, deadline.saturating_sub(MAX_TRANSFER_TIME))?;
+        if !shard_ids.is_empty() {
+            self.activity.add_count("transfers_at_deadline", shard_ids.len() as u64);
+            self.run_until(deadline + MAX_TRANSFER_TIME, |world| {
+                check_service_after(world, deadline).is_ok()
+            })?;
         }
-        Ok(())
+        check_service_after(self, deadline)
     }
 
     /// A shard may wait only in a listed case, and its status must name a node of `zone`.
@@ -194,5 +198,13 @@ mod tests {
             }
             assert_eq!(world.wait_for_transfers(&shard_ids).is_ok(), has_quorum);
         }
+    }
+
+    #[test]
+    fn reject_outage_that_ends_during_the_wait_for_another_shard() {
+        let mut world = start_cluster(Some(2));
+        let shard_ids: Vec<_> = world.invariants.list_shard_ids().collect();
+        world.invariants.served_at.remove(shard_ids.last().unwrap());
+        assert!(world.wait_for_transfers(&shard_ids).is_err());
     }
 }
