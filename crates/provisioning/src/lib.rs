@@ -13,6 +13,7 @@ use anyhow::{Context, ensure};
 use rcgen::KeyPair;
 use zonemeta_protocol::{NodeId, NodeInfo};
 use zonemeta_server::{NodeConfig, TlsConfig, split_address, validate_node_count};
+use zonemeta_storage::{FileSystem, OsFileSystem};
 use zonemeta_transport::{IDENTITY_SUFFIX, Identity, Role, TlsFiles};
 
 use crate::certificates::{CertificateAuthority, generate_secret};
@@ -60,7 +61,7 @@ pub fn generate_cluster(hosts: &[HostSpec], output_directory: &Path) -> anyhow::
 }
 
 fn create_authority(output_directory: &Path, heartbeat_key: &str) -> anyhow::Result<NodeGenerator> {
-    fs::create_dir_all(output_directory).with_context(|| format!("cannot create {output_directory:?}"))?;
+    OsFileSystem.create_directory(output_directory)?;
     ensure!(
         fs::read_dir(output_directory)?.next().is_none(),
         "output_directory {output_directory:?} has entries; expected an empty or missing directory"
@@ -72,6 +73,8 @@ fn create_authority(output_directory: &Path, heartbeat_key: &str) -> anyhow::Res
     let authority_pem = CertificateAuthority::new(authority_key)?.build_certificate_pem()?;
     write_new_file(&authority_files.ca, &authority_pem, PUBLIC_MODE)?;
     write_new_file(&authority_files.key.with_file_name(HEARTBEAT_KEY_FILE), heartbeat_key, SECRET_MODE)?;
+    OsFileSystem.sync_name(&authority_files.key)?;
+    OsFileSystem.sync_name(&output_directory.join(AUTHORITY_DIRECTORY))?;
     NodeGenerator::open(output_directory, true)
 }
 
@@ -160,7 +163,7 @@ impl NodeGenerator {
         })
     }
 
-    /// The directory appears complete or not at all.
+    /// The directory appears complete or not at all, also after a power loss.
     fn write_directory(
         &self,
         identity: Identity,
@@ -170,13 +173,15 @@ impl NodeGenerator {
         let directory = self.get_directory(identity, host);
         let temporary_directory =
             self.output_directory.join(format!("{identity}.{}.tmp", std::process::id()));
-        fs::create_dir_all(&self.output_directory)?;
+        OsFileSystem.create_directory(&self.output_directory)?;
         let files = create_credentials_directory(&temporary_directory)?;
         if let Some(authority) = &self.authority {
             let copy_file = |path: &Path| {
                 let name = path.file_name().expect("the path names a file");
                 let source = self.output_directory.join(AUTHORITY_DIRECTORY).join(name);
-                fs::copy(&source, path).with_context(|| format!("cannot copy {source:?}"))
+                fs::copy(&source, path)
+                    .and_then(|_| fs::File::open(path)?.sync_all())
+                    .with_context(|| format!("cannot copy {source:?}"))
             };
             let key = generate_key()?;
             let certificate = authority.issue_certificate(identity, host, &key)?;
@@ -188,7 +193,9 @@ impl NodeGenerator {
         if let Some(config_text) = config_text {
             write_new_file(&temporary_directory.join(CONFIG_FILE), config_text, PUBLIC_MODE)?;
         }
+        OsFileSystem.sync_name(&files.key)?;
         fs::rename(&temporary_directory, &directory)
+            .and_then(|()| OsFileSystem.sync_name(&directory))
             .with_context(|| format!("cannot create {directory:?}"))?;
         Ok(directory)
     }
@@ -210,6 +217,7 @@ pub fn renew_certificates(output_directory: &Path) -> anyhow::Result<usize> {
         let temporary_path = files.certificate.with_extension(format!("{}.tmp", std::process::id()));
         write_new_file(&temporary_path, &certificate, PUBLIC_MODE)?;
         fs::rename(&temporary_path, &files.certificate)?;
+        OsFileSystem.sync_name(&files.certificate)?;
         renewed_count += 1;
     }
     Ok(renewed_count)

@@ -57,6 +57,16 @@ fn is_sync_unavailable(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput)
 }
 
+impl OsFileSystem {
+    /// Makes the name of `path` durable, unless its directory is unreadable or supports no sync.
+    pub fn sync_name(&self, path: &Path) -> io::Result<()> {
+        match self.sync_directory(get_parent(path)) {
+            Err(error) if is_sync_unavailable(&error) => Ok(()),
+            result => result,
+        }
+    }
+}
+
 impl FileSystem for OsFileSystem {
     fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
         let result = fs::File::options().read(true).write(true).create(true).truncate(false).open(path);
@@ -104,11 +114,8 @@ impl FileSystem for OsFileSystem {
         let has_existed = path.is_dir();
         add_path(fs::create_dir_all(path), "create directory", path)?;
         // Also for an existing directory: the process that created it may have crashed before its sync.
-        match self.sync_directory(parent) {
-            // The parent of a mount point or of a prepared directory may be unreadable, or on a read-only image.
-            Err(error) if has_existed && is_sync_unavailable(&error) => Ok(()),
-            result => result,
-        }
+        // The parent of a mount point or of a prepared directory may be unreadable, or on a read-only image.
+        if has_existed { self.sync_name(path) } else { self.sync_directory(parent) }
     }
 
     fn remove_directory(&self, path: &Path) -> io::Result<()> {

@@ -13,6 +13,7 @@ use zonemeta_protocol::{
     BucketSummary, Error, ErrorCode, ListObjects, ListVersions, ObjectVersion, Timestamp, VersionPage,
     compute_export_floor,
 };
+use zonemeta_storage::OsFileSystem;
 
 use super::format::{Bucket, FORMAT_VERSION, Header, Line, LineReader, Object};
 use super::progress::Progress;
@@ -69,6 +70,9 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
         sender.send(vec![Line::Header(header.clone())]).await?;
         (create_file(&arguments.file)?, header, ResumePoint::default())
     };
+    if file.is_some() {
+        OsFileSystem.sync_name(&arguments.file)?;
+    }
     let writer = tokio::task::spawn_blocking(move || write_lines(file, receiver));
     let progress = Progress::new(start.object_count);
     let result = Exporter { client, timeout, sender, progress, object_count: start.object_count }

@@ -1,7 +1,7 @@
 //! The files of a local cluster: `cluster.json`, and `node-N/{node.toml,node.log,data}`.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 
@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use zonemeta_protocol::{Error, NodeId};
 use zonemeta_server::NodeConfig;
+use zonemeta_storage::{FileSystem, OsFileSystem};
 
 use super::shape::{ClusterShape, MAX_NODE_COUNT, PORTS_PER_NODE};
 
@@ -43,7 +44,7 @@ impl ClusterDirectory {
     /// Creates the directory if needed, and removes the `cluster.json` of an earlier run.
     pub fn lock(path: &Path) -> Result<ClusterDirectory> {
         let describe_error = || format!("cannot use --data-dir {path:?}");
-        fs::create_dir_all(path).with_context(describe_error)?;
+        OsFileSystem.create_directory(path).with_context(describe_error)?;
         let path = path.canonicalize().with_context(describe_error)?;
         let lock = File::open(&path).with_context(describe_error)?;
         match lock.try_lock() {
@@ -119,7 +120,7 @@ impl ClusterDirectory {
     fn prepare_node(&self, initial_config: &NodeConfig) -> Result<LocalNode> {
         let directory = self.get_node_directory(initial_config.id);
         let config_path = directory.join("node.toml");
-        fs::create_dir_all(&directory).with_context(|| format!("cannot create {directory:?}"))?;
+        OsFileSystem.create_directory(&directory)?;
         update_config(&config_path, initial_config)?;
         let config = NodeConfig::load(&config_path)?;
         let info = config.nodes.iter().find(|node| node.id == config.id).expect("load validates the ID");
@@ -193,12 +194,5 @@ fn convert_path(path: &Path) -> Result<String> {
 }
 
 fn write_atomically(path: &Path, text: &str) -> Result<()> {
-    let temporary_path = path.with_extension("tmp");
-    let write_file = || {
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&temporary_path, path)
-    };
-    write_file().with_context(|| format!("cannot write {path:?}"))
+    OsFileSystem.replace_file(path, text.as_bytes()).with_context(|| format!("cannot write {path:?}"))
 }

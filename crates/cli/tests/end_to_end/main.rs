@@ -8,6 +8,7 @@ mod compatibility;
 mod delayed_commands;
 mod dev;
 mod disks;
+mod durable_files;
 mod faults;
 mod foreign_clusters;
 mod grpc;
