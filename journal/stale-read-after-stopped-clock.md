@@ -48,6 +48,17 @@ workloads at a time on separate cores. The host starved the first run of `a15339
 | `congestion.toml` | Success | 100% | 98.6 to 98.7% | **Missed: 99%** |
 | | Lookup p50; write p50 | 5; 27 ms | 222 to 225; 224 to 227 ms | |
 
+Three alternating runs of `a15339d` and `14c4605`, each alone on the machine, with `--probe-interval-ms 1000`, had no violation either:
+
+| Workload | Figure | Before | After | Header |
+|---|---|---|---|---|
+| `long-round-trip.toml` | Success | 100% | 100% | Met |
+| | Worst window's p99 | 1.2 s | 2.2 to 7.5 s in the first window. A separate run was at 1.2 s from the third second on. The delay was not traced | |
+| `congestion.toml` | Success | 100% | 97.6 to 98.0% | **Missed: 99%** |
+| `congestion-immediate.toml` | Fewest successes in a second of the overload | 0 | 6,500 to 10,000 | |
+| | Failed operations | 94% | 4.2 to 8.8% | **Missed: 1%** |
+| | p99 under 50 ms after the overload | Not within 15 s | After 7 to 8 s | **Missed: 5 s** |
+
 Near capacity the cost is higher. These are three alternating runs each of `zone-loss.toml --seed 970 --sample-keys 16`, alone on the machine:
 
 | Operations/s per core | Commit | Worst write p99 | Worst lookup p99 | Lowest success in a window |
