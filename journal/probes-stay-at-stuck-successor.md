@@ -19,3 +19,10 @@ Refusing pings on a node that counts as down would, but changes every client's f
 **Cost.** After a request that takes longer than its attempt on an otherwise idle shard, other calls can take one redirect.
 
 **Tests.** `leave_stuck_successor_while_new_calls_keep_arriving` and `leave_stuck_leader_with_single_attempts`.
+
+## A shard that the client's map lacks
+
+**Found by** the simulator, with seed 3387 at `6b71ec0`. A call that names a shard by its ID, as `admin verify` does, goes to any node if the map lacks that shard. It never left a node with a stuck worker, because
+the choice of another node needed the shard's own route. It now uses the route for any node. The test is `leave_stuck_node_for_shard_that_the_map_lacks`.
+
+**Wrong guess.** That the pings to that node had used up the retry budget.

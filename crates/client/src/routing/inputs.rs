@@ -345,10 +345,10 @@ impl Router {
     /// Directs the call's next copy to a peer other than `previous`, unless that has just served the shard. Returns that peer.
     fn rotate_peer(&mut self, key: CallKey, previous: PeerIndex) -> Option<PeerIndex> {
         let (now, call) = (self.core_context.now.monotonic, &mut self.calls[key]);
-        let route = self.routes.find_route(call.route_key)?;
+        let last_success = self.routes.find_route(call.route_key).and_then(|route| route.last_success);
+        let route = self.routes.find_effective_route(call.route_key)?;
         let is_confirmed = call.route_key != RouteKey::AnyNode
-            && route
-                .last_success
+            && last_success
                 .is_some_and(|(time, peer)| peer == previous && now - time < LEADER_CONFIRMATION_TIME);
         if is_confirmed || route.find_responsive_peer(&self.peers) != Some(previous) {
             return None;

@@ -271,6 +271,25 @@ fn known_issue_stay_at_stuck_successor_with_short_timeouts() {
     assert_third_voter_is_asked(100, Duration::from_millis(200));
 }
 
+/// The call uses the route for any node.
+#[test]
+fn leave_stuck_node_for_shard_that_the_map_lacks() {
+    let mut harness = Harness::new();
+    let operation =
+        Operation::CallShard { shard_id: ShardId(9), request: ShardRequest::StartVerification.into() };
+    harness.submit_with_options(operation, Options::with_timeout(Duration::from_secs(10)));
+    let stuck = harness.take_any_request().node;
+    let has_left_node = (0..40).any(|_| {
+        harness.advance_time(100);
+        harness.submit(Operation::CallNode { node_id: NodeId(stuck), body: Box::new(RequestBody::Ping) });
+        harness
+            .requests
+            .drain(..)
+            .any(|sent| sent.node != stuck && matches!(sent.request.body, RequestBody::Shard(..)))
+    });
+    assert!(has_left_node, "the call waits only for node {stuck}");
+}
+
 /// No call has a second attempt.
 #[test]
 fn leave_stuck_leader_with_single_attempts() {
