@@ -16,6 +16,9 @@ const MAX_MESSAGE_DELAY: Nanos = 4 * SECOND;
 /// Survivors may restart once the lost zone has been silent for this long.
 pub const RESTART_DELAY: Nanos = 5 * SECOND;
 
+/// The inner error is a timeout, which a listed wait may explain. The outer one is any other failed check.
+pub type WaitResult = Result<CheckResult, String>;
+
 impl World {
     pub fn run_zone_outage(&mut self) -> CheckResult {
         let Some(zone) = self.scenario.final_outage_zone else { return Ok(()) };
@@ -84,13 +87,13 @@ impl World {
     }
 
     /// Takes at least a second, within which earlier leases expire.
-    fn wait_for_service(&mut self, lost_zone: usize) -> CheckResult {
+    fn wait_for_service(&mut self, lost_zone: usize) -> WaitResult {
         let start_time = self.get_time();
         let is_available = |world: &World| world.invariants.available_at > start_time + SECOND;
         if self.run_until(start_time + FAILOVER_TIMEOUT, is_available)? {
-            return Ok(());
+            return Ok(Ok(()));
         }
-        Err(format!("no service without zone {lost_zone}: {}", self.describe_unhealthy_state()))
+        Ok(Err(format!("no service without zone {lost_zone}: {}", self.describe_unhealthy_state())))
     }
 
     /// If a node or its arbiter was absent at that arbiter's decommission, the link waits, also while every shard serves.
@@ -151,7 +154,7 @@ impl World {
 
     /// A shard may wait only in a listed case, and its status must name a node of `zone`.
     fn wait_for_service_or_waive(&mut self, zone: usize, exposed: &ExposedNodes) -> CheckResult {
-        let Err(failure) = self.wait_for_service(zone) else { return Ok(()) };
+        let Err(failure) = self.wait_for_service(zone)? else { return Ok(()) };
         let is_in_zone = |&node_id: &NodeId| get_zone(get_node_index(node_id)) == zone;
         let mut leaderless_shards = Vec::new();
         for (shard_id, replicas) in self.list_replicas() {
@@ -173,7 +176,7 @@ impl World {
         self.wait_for_transfers(&leaderless_shards).map_err(|error| format!("{error}: {failure}"))?;
         self.activity.add_count("outages_with_waiver", 1);
         self.waive_zone(zone);
-        self.wait_for_service(zone)
+        self.wait_for_service(zone)?
     }
 
     pub fn waive_zone(&mut self, zone: usize) {
@@ -187,6 +190,15 @@ impl World {
 mod tests {
     use super::*;
     use crate::waits::tests::start_cluster;
+
+    /// The operator's failure is reported only once, like that of most checks.
+    #[test]
+    fn report_failed_check_during_wait_for_service() {
+        let mut world = start_cluster(Some(2));
+        world.operator.handle_result(Err(zonemeta_protocol::Error::invalid_argument("injected".to_owned())));
+        let result = world.wait_for_service_or_waive(2, &ExposedNodes::default());
+        assert!(result.is_err_and(|error| error.contains("injected")));
+    }
 
     #[test]
     fn accept_transfer_at_deadline_only_if_shard_serves_again() {

@@ -5,6 +5,7 @@ use zonemeta_protocol::{Condition, NodeId, ReplicaStatus, ShardId};
 
 use crate::faults::FaultEvent;
 use crate::health::Replicas;
+use crate::outage::WaitResult;
 use crate::phases::MAX_PUT_RETRY_COUNT;
 use crate::process::StopKind;
 use crate::scenario::{ZONE_COUNT, get_zone};
@@ -71,28 +72,28 @@ impl World {
             && replicas.values().all(|replicas| has_standbys(replicas, survivors))
     }
 
-    fn wait_for_standbys(&mut self, survivors: &[usize]) -> CheckResult {
+    fn wait_for_standbys(&mut self, survivors: &[usize]) -> WaitResult {
         let (deadline, mut protected_count) = (self.get_time() + PROTECTION_TIMEOUT, 0);
         // A standby that has just restarted is surveyed a moment after its node is ready.
         while protected_count < 2 {
             if self.get_time() > deadline {
-                return Err(format!("shards lack standbys: {}", self.describe_unhealthy_state()));
+                return Ok(Err(format!("shards lack standbys: {}", self.describe_unhealthy_state())));
             }
             self.run_until(self.get_time() + SECOND / 2, |_| false)?;
             let is_protected =
                 self.workload.outstanding_count == 0 && self.is_protected(&self.list_replicas(), survivors);
             protected_count = if is_protected { protected_count + 1 } else { 0 };
         }
-        Ok(())
+        Ok(Ok(()))
     }
 
-    fn wait_for_failover(&mut self) -> CheckResult {
+    fn wait_for_failover(&mut self) -> WaitResult {
         let start_time = self.get_time();
         let is_available = |world: &World| world.invariants.available_at > start_time + SECOND;
         if self.run_until(start_time + FAILOVER_TIMEOUT, is_available)? {
-            return Ok(());
+            return Ok(Ok(()));
         }
-        Err(format!("no service after the second failure: {}", self.describe_unhealthy_state()))
+        Ok(Err(format!("no service after the second failure: {}", self.describe_unhealthy_state())))
     }
 
     /// Returns the shards for which the loss of `failing_node` is a third failure. They serve only through their standbys,
@@ -125,7 +126,7 @@ impl World {
         }
         let is_survivor = |&node: &usize| get_zone(node) != lost_zone && self.operator.is_active(node);
         let survivors: Vec<usize> = (0..self.machines.len()).filter(is_survivor).collect();
-        if let Err(failure) = self.wait_for_standbys(&survivors) {
+        if let Err(failure) = self.wait_for_standbys(&survivors)? {
             // A standby's link waits like any other if its arbiters are lost with the zone.
             if !exposed.links.iter().any(|(node, peer)| survivors.contains(node) && survivors.contains(peer))
             {
@@ -133,12 +134,12 @@ impl World {
             }
             self.activity.add_count("standbys_with_waiver", 1);
             self.waive_zone(lost_zone);
-            self.wait_for_standbys(&survivors)?;
+            self.wait_for_standbys(&survivors)??;
         }
         let (node, start_time) = (self.random.choose_item(&survivors), self.get_time());
         let waiting_shards = self.list_shards_with_waiting_voter(lost_zone, exposed, node);
         self.fail_survivor(node);
-        if let Err(failure) = self.wait_for_failover() {
+        if let Err(failure) = self.wait_for_failover()? {
             let has_failed_over = |shard_id| {
                 self.invariants.served_at.get(&shard_id).is_some_and(|&time| time > start_time + SECOND)
             };
@@ -150,7 +151,7 @@ impl World {
             drop(shard_ids);
             self.activity.add_count("second_failures_with_waiver", 1);
             self.waive_zone(lost_zone);
-            self.wait_for_failover()?;
+            self.wait_for_failover()??;
         }
         let keys = &KEYS[..self.scenario.key_count];
         let puts = keys.iter().map(|key| self.generate_put(STABLE_BUCKET, key, Condition::None)).collect();
