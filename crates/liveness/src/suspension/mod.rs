@@ -430,6 +430,20 @@ mod tests {
         }
     }
 
+    /// The peer sends no heartbeats, so nothing ends the suspension while its arbiters are still reachable.
+    #[test]
+    #[should_panic(expected = "the unneeded link stays suspended")]
+    fn known_issue_keep_suspension_of_link_that_is_no_longer_needed() {
+        let mut suspensions = Suspensions::new(NodeId(2), 1, 1, StoredSuspensions::default());
+        for (time_s, is_unneeded) in [(0, false), (2, false), (3, true), (8, true)] {
+            let peers = vec![PeerView { node_id: NodeId(3), is_unneeded, ..PeerView::default() }];
+            let view = LivenessView { peers, ..LivenessView::default() };
+            let now = MonotonicTime::default() + Duration::from_secs(time_s);
+            suspensions.update_links(now, &view, &ClusterMap::default(), VERSION_6);
+        }
+        assert!(suspensions.links.iter().all(Link::is_ending), "the unneeded link stays suspended");
+    }
+
     #[test]
     fn keep_restored_suspension_until_the_map_could_have_gained_its_arbiter() {
         let key = SuspensionKey { node_id: NodeId(2), peer_id: NodeId(3), id: 1 };
