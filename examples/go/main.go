@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 
 	zonemetav1 "zonemeta/v1"
 )
@@ -106,7 +107,10 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	connection, err := grpc.Dial(*address, security)
+	// By default, the delay between dials grows to 120 s, so calls would fail long after the proxy has returned.
+	reconnection := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: 20 * time.Second}
+	reconnection.Backoff.MaxDelay = maxRetryDelay
+	connection, err := grpc.Dial(*address, security, grpc.WithConnectParams(reconnection))
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Iterator
@@ -43,3 +44,18 @@ def test_upload_without_failure_while_zone_hangs(private_cluster: Cluster, proxy
             os.kill(hung_pid, signal.SIGCONT)
     assert summary["failure_count"] == 0
     assert summary["success_count"] == len(os.listdir(tmp_path)) > started_count
+
+
+def test_keep_redialing_a_proxy_that_is_down(tmp_path: Path) -> None:
+    subprocess.run([ROOT_DIRECTORY / "examples/go/build"], check=True)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        command = [ROOT_DIRECTORY / "target/go/upload", "-address", f"127.0.0.1:{listener.getsockname()[1]}"]
+        with subprocess.Popen([*command, "-blob-dir", tmp_path, "-workers", "1", "-timeout", "600s"]) as upload:
+            try:
+                # This takes about 10 s. With the default backoff of gRPC, it would take over 140 s.
+                deadline = time.monotonic() + 60
+                for _ in range(11):
+                    listener.settimeout(max(deadline - time.monotonic(), 0.1))
+                    listener.accept()[0].close()
+            finally:
+                upload.kill()
