@@ -28,4 +28,6 @@ several unknown hung endpoints in a row. Four or more can use up the default tim
 
 ## Test
 
-`python/tests/test_endpoint_selection.py`.
+`python/tests/test_endpoint_selection.py`. `test_pass_five_consecutive_hung_endpoints_in_one_call` is an expected failure for the
+last cost. The order is random, so with a long list of which a third hangs, at most one client in 243 meets five in a row. No fix was
+tried: shorter attempts would fail calls that only wait for an election, and concurrent probes would need a thread each.

@@ -8,6 +8,7 @@ import pytest
 
 import zonemeta
 from zonemeta.connection_pool import ConnectError, ConnectionPool, Response
+from zonemeta.resolver import Resolver
 
 
 class MockNodes:
@@ -17,6 +18,7 @@ class MockNodes:
         self.now_s, self.states, self.attempts, self.is_rejecting = 0.0, {}, [], False
         self.run_concurrent_calls = lambda: None
         monkeypatch.setattr(random, "shuffle", lambda endpoints: None)
+        monkeypatch.setattr(Resolver, "prefetch_addresses", lambda resolver: None)
         monkeypatch.setattr(time, "monotonic", lambda: self.now_s)
         monkeypatch.setattr(time, "sleep", self.advance_time)
         monkeypatch.setattr(ConnectionPool, "post_request", lambda *arguments: self.answer_request(*arguments))
@@ -84,3 +86,10 @@ def test_keep_the_endpoint_after_a_late_failure_of_an_earlier_one(monkeypatch):
     nodes.states = {"a": "hung", "b": "hung", "c": "idle"}
     nodes.run_concurrent_calls = lambda: nodes.client.delete_object("photos", "key")
     assert nodes.delete_objects(0.001) == "aabcc"
+
+
+@pytest.mark.xfail(reason="known issue", raises=zonemeta.OutcomeUnknown, strict=True)
+def test_pass_five_consecutive_hung_endpoints_in_one_call(monkeypatch):
+    nodes = MockNodes("abcdefghijklmno", monkeypatch)
+    nodes.states = dict.fromkeys("abcde", "hung") | dict.fromkeys("fghijklmno", "idle")
+    nodes.delete_objects(0.001)
