@@ -4,10 +4,12 @@ import contextlib
 import queue
 import socket
 import threading
+import time
 
 import pytest
 
 import zonemeta
+from zonemeta import connection_pool
 from zonemeta.resolver import Resolver
 
 ADDRESSES = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", 1))]
@@ -54,3 +56,36 @@ def test_resolve_every_endpoint_at_the_first_call(monkeypatch):
     found = set()
     while len(found) < 3:
         found.add(hosts.get(timeout=TIMEOUT_S))
+
+
+@pytest.mark.parametrize("state", ["hung", "cut_off"])
+def test_leave_the_first_address_of_a_host_when_it_fails(monkeypatch, state):
+    now_s, failing_ports, ports = [0.0], set(), []
+
+    class MockSocket(contextlib.nullcontext):
+        def __init__(self, address, _timeout_s):
+            super().__init__(self)
+            self.port = address[1]
+            self.setsockopt = self.settimeout = self.sendall = self.close = lambda *_arguments: None
+
+        def recv(self, _size_bytes):
+            ports.append(self.port)
+            status, body = 200, b'{"version": 1, "request_id": "id"}'
+            if self.port in failing_ports:
+                now_s[0] += 2
+                if state == "hung":
+                    raise TimeoutError
+                status, body = 503, b'{"error": {"code": "retry_later", "message": ""}}'
+            return b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body)
+
+    addresses = [(*ADDRESSES[0][:-1], ("127.0.0.1", port)) for port in (1, 2)]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_arguments, **_options: addresses)
+    monkeypatch.setattr(socket, "create_connection", MockSocket)
+    monkeypatch.setattr(connection_pool, "is_readable", lambda _connection: False)
+    monkeypatch.setattr(time, "monotonic", lambda: now_s[0])
+    client = zonemeta.Client(["nodes.invalid:1"])
+    for failing_port, expected in [(None, [1]), (1, [1, 2]), (1, [2]), (2, [2, 1])]:
+        failing_ports, ports = {failing_port}, []
+        now_s[0] += 1
+        client.delete_object("photos", "key", request_id="id")
+        assert ports == expected

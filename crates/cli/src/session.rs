@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use zonemeta_client::{Client, ClientConfig, ClientTls, Options};
 use zonemeta_http::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS, SuccessBody};
 use zonemeta_protocol::{Error, ErrorCode, Output};
-use zonemeta_transport::{TlsFiles, resolve_address};
+use zonemeta_transport::{TlsFiles, connect_addresses, resolve_address};
 
 use crate::dev;
 use crate::identification::identify_cluster;
@@ -114,7 +113,7 @@ async fn probe_endpoints(endpoints: &[String], timeout: Duration) -> Result<(), 
             // The resolver has timeouts of its own, and the client reuses its result.
             let addresses =
                 resolve_address(&endpoint).await.map_err(|error| format!("{endpoint}: {error}"))?;
-            match tokio::time::timeout(timeout, TcpStream::connect(&*addresses)).await {
+            match tokio::time::timeout(timeout, connect_addresses(addresses)).await {
                 Ok(Ok(_)) => Ok(()),
                 Ok(Err(error)) => Err(format!("{endpoint}: {error}")),
                 Err(_) => Err(format!("{endpoint}: timed out after {timeout:?}")),

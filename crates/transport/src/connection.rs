@@ -1,6 +1,7 @@
 //! Dialing, accepting and the `Hello` exchange.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tokio_rustls::TlsStream;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 use zonemeta_protocol::{ClusterId, Hello, SUPPORTED_VERSIONS, codec};
 
+use crate::connector::{connect_addresses, record_handshake};
 use crate::frame_buffer::FrameBuffer;
 use crate::frame_writer::encode_frame;
 use crate::tls::parse_identity;
@@ -60,7 +62,7 @@ pub struct Connection {
 #[derive(Clone, Debug)]
 pub struct DialOptions {
     pub tls: Option<TlsContext>,
-    /// Covers the TCP handshake with one resolved address.
+    /// Covers the TCP handshake with all resolved addresses.
     pub connect_timeout: Duration,
     /// Covers each of name resolution, the TLS handshake and the `Hello` exchange.
     pub handshake_timeout: Duration,
@@ -152,7 +154,7 @@ pub async fn accept_stream(socket: TcpStream, tls: Option<&TlsContext>) -> Resul
 
 /// Like [`dial`], without the `Hello` exchange, for HTTP.
 pub async fn dial_stream(address: &str, options: &DialOptions) -> Result<Stream, TransportError> {
-    dial_socket(address, options).await.map(Socket::into_stream)
+    dial_socket(address, options).await.map(|(socket, _)| socket.into_stream())
 }
 
 async fn run_dialing_handshake(
@@ -160,12 +162,15 @@ async fn run_dialing_handshake(
     hello: &Hello,
     options: &DialOptions,
 ) -> Result<Handshake, TransportError> {
-    let exchange = exchange_hellos(dial_socket(address, options).await?, hello, MAX_RESPONSE_BYTES);
-    run_with_timeout("the handshake", options.handshake_timeout, exchange).await
+    let (socket, socket_address) = dial_socket(address, options).await?;
+    let exchange = exchange_hellos(socket, hello, MAX_RESPONSE_BYTES);
+    let handshake = run_with_timeout("the handshake", options.handshake_timeout, exchange).await?;
+    record_handshake(socket_address);
+    Ok(handshake)
 }
 
-async fn dial_socket(address: &str, options: &DialOptions) -> Result<Socket, TransportError> {
-    let socket = connect_socket(address, options).await?;
+async fn dial_socket(address: &str, options: &DialOptions) -> Result<(Socket, SocketAddr), TransportError> {
+    let (socket, socket_address) = connect_socket(address, options).await?;
     configure_socket(&socket, options.user_timeout)?;
     run_with_timeout("the TLS handshake", options.handshake_timeout, async {
         let socket = match &options.tls {
@@ -180,7 +185,7 @@ async fn dial_socket(address: &str, options: &DialOptions) -> Result<Socket, Tra
             let message = format!("the remote certificate is for {identity}; expected a node or a proxy");
             return Err(TransportError::Unauthenticated(message));
         }
-        Ok(socket)
+        Ok((socket, socket_address))
     })
     .await
 }
@@ -284,23 +289,21 @@ impl Handshake {
     }
 }
 
-async fn connect_socket(address: &str, options: &DialOptions) -> Result<TcpStream, TransportError> {
+async fn connect_socket(
+    address: &str,
+    options: &DialOptions,
+) -> Result<(TcpStream, SocketAddr), TransportError> {
     let resolution = async { Ok(crate::resolve_address(address).await?) };
-    let mut result = Err(io::Error::other(format!("{address:?} resolves to no IP address")).into());
-    for socket_address in run_with_timeout("name resolution", options.handshake_timeout, resolution).await? {
-        let connection = async { Ok(TcpStream::connect(socket_address).await?) };
-        result = run_with_timeout("connecting", options.connect_timeout, connection).await;
-        if result.is_ok() {
-            break;
-        }
-    }
-    let socket = result?;
+    let addresses = run_with_timeout("name resolution", options.handshake_timeout, resolution).await?;
+    let connection = async { Ok(connect_addresses(addresses).await?) };
+    let socket = run_with_timeout("connecting", options.connect_timeout, connection).await?;
+    let socket_address = socket.peer_addr()?;
     // Dialing an unused local port can connect the socket to itself, which would block that node's restart.
-    if socket.local_addr()? == socket.peer_addr()? {
+    if socket.local_addr()? == socket_address {
         sockopt::set_socket_linger(&socket, Some(Duration::ZERO)).map_err(io::Error::from)?;
         return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
     }
-    Ok(socket)
+    Ok((socket, socket_address))
 }
 
 fn configure_socket(socket: &TcpStream, user_timeout: Duration) -> io::Result<()> {

@@ -8,6 +8,7 @@
 
 mod clock;
 mod connection;
+mod connector;
 mod error;
 mod frame_buffer;
 mod frame_reader;
@@ -23,6 +24,7 @@ pub use connection::{
     Connection, DialOptions, ReadHalf, Stream, WriteHalf, accept, accept_frame_socket, accept_proxy_caller,
     accept_stream, dial, dial_frame_socket, dial_stream,
 };
+pub use connector::connect_addresses;
 pub use error::TransportError;
 pub use frame_reader::FrameReader;
 pub use frame_socket::{FrameSocket, Received, SocketBuffers};

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 
 import httptools
 
-from zonemeta.resolver import Address, Resolver
+from zonemeta.resolver import Resolver, SocketAddress
 
 RECEIVE_BYTES = 64 << 10
 MAX_RESPONSE_BYTES = 256 << 20
@@ -35,6 +35,7 @@ class Response:
         self.status = 0
         self.call_id: bytes | None = None
         self.is_complete = False
+        self.address: SocketAddress | None = None
 
     def on_header(self, name: bytes, value: bytes) -> None:
         if name.lower() == CALL_ID_HEADER.encode():
@@ -59,21 +60,21 @@ class ConnectionPool:
         self.resolver = Resolver(url.hostname, url.port or (443 if context else 80))
         self._context = context
         self._max_idle_count = max_idle_count
-        # Each with the PID that opened it. `append` and `pop` are atomic.
-        self._idle_connections: list[tuple[int, socket.socket]] = []
+        # Each with the PID that opened it, and its address. `append` and `pop` are atomic.
+        self._idle_connections: list[tuple[int, socket.socket, SocketAddress]] = []
         self._is_closed = False
 
     def close(self) -> None:
         self._is_closed = True
-        while connection := self._take_idle_connection():
-            connection.close()
+        while idle := self._take_idle_connection():
+            idle[0].close()
 
     def post_request(self, path: str, body: bytes, timeout_s: float, connect_timeout_s: float = math.inf) -> Response:
         """The response's body is truncated if the node closed the connection."""
         if self._is_closed:
             raise ValueError("the client is closed")
         deadline, pid, call_id = time.monotonic() + timeout_s, os.getpid(), os.urandom(8).hex()
-        connection = self._take_idle_connection() or self._open_connection(min(timeout_s, connect_timeout_s))
+        connection, address = self._take_idle_connection() or self._open_connection(min(timeout_s, connect_timeout_s))
         header = f"POST {path} HTTP/1.1\r\nHost: {self.endpoint}\r\n{CALL_ID_HEADER}: {call_id}\r\n"
         is_reusable = False
         try:
@@ -83,52 +84,59 @@ class ConnectionPool:
             # Release 0.2.0 does not repeat the header.
             if response.call_id not in (None, call_id.encode()):
                 raise OSError(f"{CALL_ID_HEADER} is {response.call_id!r}; expected {call_id!r}")
-            is_reusable = response.is_complete
+            is_reusable, response.address = response.is_complete, address
             return response
+        except OSError:
+            self.resolver.demote_address(address)
+            raise
         finally:
             if is_reusable and len(self._idle_connections) < self._max_idle_count:
-                self._idle_connections.append((pid, connection))
+                self._idle_connections.append((pid, connection, address))
             else:
                 connection.close()
             if self._is_closed:
                 self.close()
 
-    def _take_idle_connection(self) -> socket.socket | None:
+    def _take_idle_connection(self) -> tuple[socket.socket, SocketAddress] | None:
         with contextlib.suppress(IndexError):
             while True:
-                pid, connection = self._idle_connections.pop()
+                pid, connection, address = self._idle_connections.pop()
                 # An idle connection is readable only after the node has closed it.
-                if pid == os.getpid() and not is_readable(connection):
-                    return connection
+                if pid == os.getpid() and not self.resolver.is_demoted(address) and not is_readable(connection):
+                    return connection, address
                 # This sends nothing, so an inherited connection stays open in the parent.
                 connection.close()
         return None
 
-    def _open_connection(self, timeout_s: float) -> socket.socket:
+    def _open_connection(self, timeout_s: float) -> tuple[socket.socket, SocketAddress]:
         deadline = time.monotonic() + timeout_s
         try:
             with contextlib.ExitStack() as cleanup:
-                connection = cleanup.enter_context(connect_socket(self.resolver.resolve_host(timeout_s), deadline))
+                connection, address = connect_socket(self.resolver, deadline)
+                cleanup.callback(self.resolver.demote_address, address)
+                cleanup.enter_context(connection)
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 if self._context is not None:
                     set_deadline(connection, deadline)
                     connection = self._context.wrap_socket(connection, server_hostname=self._host)
                 cleanup.pop_all()
-                return connection
+                return connection, address
         except OSError as error:
             raise ConnectError(str(error)) from error
 
 
-def connect_socket(addresses: list[Address], deadline: float) -> socket.socket:
-    """Tries `addresses` in order, each with an equal share of the remaining time."""
+def connect_socket(resolver: Resolver, deadline: float) -> tuple[socket.socket, SocketAddress]:
+    """Tries the addresses in order, each with an equal share of the remaining time."""
+    addresses = resolver.sort_addresses(resolver.resolve_host(compute_remaining_time(deadline)))
     error = OSError("the host has no address")
     for index, (*_, address) in enumerate(addresses):
         try:
             # Unlike `address[0]`, this has the scope of an IPv6 address.
             host = socket.getnameinfo(address, socket.NI_NUMERICHOST | socket.NI_NUMERICSERV)[0]
             timeout_s = compute_remaining_time(deadline) / (len(addresses) - index)
-            return socket.create_connection((host, address[1]), timeout_s)
+            return socket.create_connection((host, address[1]), timeout_s), address
         except OSError as latest_error:
+            resolver.demote_address(address)
             error = latest_error
     raise error
 

@@ -24,10 +24,11 @@ class EndpointSelector:
     def record_service(self, index: int, now: float) -> None:
         self._served_at[index], self._unresponsive_at[index] = now, None
 
-    def record_unresponsive(self, index: int, sent_at: float, now: float) -> None:
-        """An endpoint that has served other requests since `sent_at` only waits for a shard."""
-        if self._served_at[index] <= sent_at:
+    def record_unresponsive(self, index: int, sent_at: float, now: float) -> bool:
+        """Returns False if the endpoint has served other requests since `sent_at`, and so only waits for a shard."""
+        if is_unresponsive := self._served_at[index] <= sent_at:
             self._unresponsive_at[index] = now
+        return is_unresponsive
 
     def leave_endpoint(self, index: int, now: float) -> None:
         """Has no effect if an earlier failure has already left `index`."""

@@ -5,12 +5,16 @@ A lookup takes 5 s or more when the first name server is in a lost zone, which i
 
 import contextlib
 import ipaddress
+import math
 import os
 import socket
 import threading
+import time
 from concurrent.futures import Future
 from typing import Any
 
+# A host and a port. IPv6 has two more fields.
+SocketAddress = tuple[Any, ...]
 # An entry of the result of `socket.getaddrinfo`.
 Address = tuple[socket.AddressFamily, socket.SocketKind, int, str, Any]
 # A host that has resolved before waits at most this long for its current addresses.
@@ -29,6 +33,27 @@ class Resolver:
         self._lookup: tuple[int, Future[list[Address]]] | None = None
         # The result of the latest successful lookup.
         self._addresses: list[Address] = []
+        # When each address last failed. The dictionary is replaced, never changed, so that threads need no lock.
+        self._demoted_at: dict[SocketAddress, float] = {}
+
+    def demote_address(self, address: SocketAddress) -> None:
+        """Makes `address` the last choice. Otherwise a hung first address would hide all others of the host."""
+        current = [entry[-1] for entry in self._addresses]
+        times = {other: demoted_at for other, demoted_at in self._demoted_at.items() if other in current}
+        times[address] = time.monotonic()
+        # One address always remains in use, so that its connections are reused.
+        if current and all(other in times for other in current):
+            del times[min(current, key=times.__getitem__)]
+        self._demoted_at = times if current else {}
+
+    def is_demoted(self, address: SocketAddress) -> bool:
+        """False if a lookup has since removed all better addresses."""
+        times = self._demoted_at
+        return address in times and any(entry[-1] not in times for entry in self._addresses)
+
+    def sort_addresses(self, addresses: list[Address]) -> list[Address]:
+        times = self._demoted_at
+        return sorted(addresses, key=lambda entry: times.get(entry[-1], -math.inf))
 
     def prefetch_addresses(self) -> None:
         if not self._is_numeric and not self._addresses:

@@ -52,13 +52,14 @@ class Transport:
         """Returns the result of `decode_response`. A lost or invalid response is `outcome_unknown`."""
         self._prefetch_addresses()
         index, sent_at, has_response = self._selector.index, time.monotonic(), False
-        pool = self._pools[index]
+        pool, address = self._pools[index], None
         timeout_s = min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
         data = msgspec.json.encode({**body, "timeout_ms": max(round(timeout_s * 1000), 1)})
         try:
             response = pool.post_request(
                 f"/v1/{operation}", data, timeout_s + self._response_margin_s, connect_timeout_s
             )
+            address = response.address
             result = decode_response(body, response.status, response.body)
             has_response = True
         except ConnectError as error:
@@ -74,7 +75,9 @@ class Transport:
             self._selector.record_service(index, now)
         # A node that is cut off answers only near the end of `timeout_s`.
         elif not has_response or now - sent_at >= timeout_s / 2:
-            self._selector.record_unresponsive(index, sent_at, now)
+            is_unresponsive = self._selector.record_unresponsive(index, sent_at, now)
+            if is_unresponsive and address is not None:
+                pool.resolver.demote_address(address)
         if failure_count > 0:
             self._selector.leave_endpoint(index, now)
         return result
