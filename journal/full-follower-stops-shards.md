@@ -25,8 +25,8 @@ The leader alone decides whether a commit needs the voter, so the two cannot dis
 
 **Result.** In one run each, no write was refused from the eighth second on, against all from the fourth. With more space the node caught up, and `admin verify` passed.
 
-**Cost.** While the disk stays full, all shards of the node fall to two current copies, and the planner replaces none. If another voter then fails, the shard refuses writes, and a new
-leader may not serve until the node has space. Acknowledgements of garbage no longer reach a node that has no space for entries. Writes are still refused while a catch-up passes between the two levels, and before `admin upgrade`
+**Cost.** While the disk stays full, all shards of the node fall to two current copies, and the planner replaces none. If another voter then fails, the shard refuses writes. At first, a new
+leader could also [fail to serve reads](blocked-voter-gets-no-tail.md). Acknowledgements of garbage no longer reach a node that has no space for entries. Writes are still refused while a catch-up passes between the two levels, and before `admin upgrade`
 (`known_issue_refuse_puts_while_abandoned_data_fills_a_disk_before_the_upgrade`), because a node of 0.2.0 neither decodes the new values nor drops entries.
 
 **Tests.** `accept_writes_while_missed_entries_exceed_the_disk_of_a_voter`, `accept_puts_in_every_shard_of_a_node_that_the_missed_entries_of_one_have_filled`,

@@ -118,9 +118,8 @@ fn accept_writes_while_missed_entries_exceed_the_disk_of_a_voter() {
     cluster.assert_recovery();
 }
 
-/// The small node leads shards that have missed nothing, and must not log their later entries.
-#[test]
-fn accept_puts_in_every_shard_of_a_node_that_the_missed_entries_of_one_have_filled() {
+/// Returns the restarted node, whose free space the missed entries of the first shard exceed.
+fn start_catch_up_of_one_shard_that_exceeds_the_free_space() -> (Cluster, NodeId) {
     let (mut cluster, small) = start_with_small_disk();
     let shard_count = cluster.get_map().shards.len();
     cluster[small].power_off();
@@ -130,6 +129,38 @@ fn accept_puts_in_every_shard_of_a_node_that_the_missed_entries_of_one_have_fill
         cluster.wait_for_response(put).unwrap();
     }
     restart_with_one_free_mib(&mut cluster, small);
+    (cluster, small)
+}
+
+/// The other shards lack too few entries for an ordinary tail, and too many for the disk.
+#[test]
+fn serve_reads_after_a_failover_to_a_quorum_with_a_blocked_voter() {
+    let (mut cluster, small) = start_catch_up_of_one_shard_that_exceeds_the_free_space();
+    let space = cluster[small].disk.fs.get_space("/data".as_ref()).unwrap();
+    cluster[small].disk.fs.set_capacity(space.total_bytes - space.available_bytes + (400 << 10));
+    cluster.run_for(2 * SECOND);
+    let shard_ids = Vec::from_iter(cluster.get_map().shards.iter().map(|shard| shard.id));
+    for (key_index, &shard_id) in shard_ids.iter().enumerate() {
+        let put = submit_large_put(&mut cluster, key_index);
+        cluster.wait_for_response(put).unwrap();
+        cluster.put_value(shard_id, "later", 2);
+    }
+    let leader = cluster.wait_for_leader(shard_ids[1]);
+    cluster[leader].power_off();
+    cluster.run_for(5 * SECOND);
+    for &shard_id in &shard_ids {
+        assert_eq!(cluster.get_value(shard_id, "later"), Some(2), "shard {shard_id} lost a put");
+    }
+    assert_eq!(cluster[small].exit_error, None, "the tails stopped node {small}");
+    cluster[leader].power_on();
+    cluster[small].disk.fs.set_capacity(1 << 40);
+    cluster.assert_recovery();
+}
+
+/// The small node leads shards that have missed nothing, and must not log their later entries.
+#[test]
+fn accept_puts_in_every_shard_of_a_node_that_the_missed_entries_of_one_have_filled() {
+    let (mut cluster, small) = start_catch_up_of_one_shard_that_exceeds_the_free_space();
     for key_index in 0..PUT_COUNT {
         let put = submit_large_put(&mut cluster, key_index);
         assert_eq!(cluster.wait_for_response(put).map(drop), Ok(()), "put {key_index} failed");

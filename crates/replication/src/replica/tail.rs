@@ -24,6 +24,7 @@ use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 use super::leadership::Follower;
 use super::tail_handoff::TailEntries;
 use super::{JobOutput, JobResult, Replica};
+use crate::consensus::MAX_APPEND_BYTES;
 use crate::log_record::EntryId;
 use crate::log_store::LogStore;
 use crate::membership::Role;
@@ -36,6 +37,8 @@ use crate::{RecoveredReplica, ReplicaContext, ReplicaId};
 pub(crate) const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
 /// A follower that lacks fewer retained bytes receives them sooner than it could start a tail.
 const MIN_SKIPPED_LOG_BYTES: usize = 1 << 20;
+/// A follower without disk space drops missed entries from twice this size on, so that only a tail lets it commit.
+const MIN_BLOCKED_LOG_BYTES: usize = MAX_APPEND_BYTES as usize / 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum TailMessage {
@@ -214,11 +217,15 @@ impl Replica {
         let third = voters.find(|voter| rank_follower(voter) < rank_follower(follower))?;
         let (raft, id) = (&self.raft, follower.member.id);
         let is_far_behind = || {
+            let (log, next_index) = (raft.get_stored_log(), raft.get_progress(id).next_index);
+            let is_repair_blocked = Self::find_live_member(context, &follower.member)
+                .is_some_and(|peer| peer.disk.fullness.is_repair_blocked());
             follower.catch_up.needs_snapshot()
-                || follower.catch_up.is_lagging() && {
-                    let unsent_indexes = raft.get_progress(id).next_index..raft.get_commit_index() + 1;
-                    raft.get_stored_log().exceeds_size(unsent_indexes, MIN_SKIPPED_LOG_BYTES)
-                }
+                || follower.catch_up.is_lagging()
+                    && log.exceeds_size(next_index..raft.get_commit_index() + 1, MIN_SKIPPED_LOG_BYTES)
+                || is_repair_blocked
+                    && next_index <= raft.get_commit_index()
+                    && log.exceeds_size(next_index..raft.get_last_index() + 1, MIN_BLOCKED_LOG_BYTES)
         };
         // Its child would have one complete replica.
         let has_pending_split = || self.build_configuration().unsplit_range != self.header.descriptor.range;
