@@ -18,6 +18,8 @@ const WARM_UP_TIME: Duration = Duration::from_secs(10);
 /// A limit of the catalog ends after this many measurements of its node that do not repeat it. That of a node that is
 /// down therefore stays.
 const CATALOG_LIMIT_REPORT_COUNT: u8 = 3;
+/// A node reports the free space of up to a second earlier, so this many of its measurements include a finished copy.
+const COPY_REPORT_COUNT: usize = 3;
 
 #[derive(Default)]
 struct NodeMeasurement {
@@ -29,6 +31,8 @@ struct NodeMeasurement {
     max_name_count: usize,
     /// The measurements for which `max_name_count` still applies.
     catalog_limit_report_count: u8,
+    /// The sizes of the copies that the node has completed, by the number of its measurements since then.
+    recent_copy_bytes: [u64; COPY_REPORT_COUNT],
 }
 
 struct ShardMeasurement {
@@ -37,6 +41,8 @@ struct ShardMeasurement {
     /// The end of the range that `load` is for.
     end: Position,
     load: Option<SmoothedLoad>,
+    /// The targets of the pending move and of the incomplete extra copy, for which the planner reserves space.
+    copy_targets: [Option<NodeId>; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -112,6 +118,8 @@ impl Measurements {
         node.traffic = node.report.traffic.unwrap_or(node.traffic);
         if report.node.is_some_and(|node| node.traffic.is_some()) {
             node.catalog_limit_report_count = node.catalog_limit_report_count.saturating_sub(1);
+            node.recent_copy_bytes.rotate_right(1);
+            node.recent_copy_bytes[0] = 0;
         }
         if was_down {
             node.recovered_at = Some(now);
@@ -164,13 +172,28 @@ impl Measurements {
         sample: Option<ShardLoad>,
     ) {
         let known = self.shards.remove(&descriptor.id).filter(|known| known.end == descriptor.range.end);
+        let previous_targets = known.as_ref().map_or([None; 2], |known| known.copy_targets);
         let (end, previous) = known.map_or_else(
             // A copy, because a slice would keep the whole report in memory.
             || (Position(descriptor.range.end.0.to_vec().into()), None),
             |known| (known.end, known.load),
         );
         let load = sample.map(|sample| SmoothedLoad::new(now, previous, leader, sample)).or(previous);
-        self.shards.insert(descriptor.id, ShardMeasurement { leader, reported_at: now + delay, end, load });
+        let latest = load.map(|load| load.latest).unwrap_or_default();
+        let copy_targets = [
+            descriptor.pending_move.map(|pending| pending.to),
+            descriptor.extra_copy.filter(|_| !latest.is_extra_copy_complete),
+        ];
+        for target in previous_targets.into_iter().flatten() {
+            if !copy_targets.contains(&Some(target))
+                && descriptor.has_replica_on(target)
+                && let Some(node) = self.nodes.get_mut(&target)
+            {
+                node.recent_copy_bytes[0] = node.recent_copy_bytes[0].saturating_add(latest.size_bytes);
+            }
+        }
+        let shard = ShardMeasurement { leader, reported_at: now + delay, end, load, copy_targets };
+        self.shards.insert(descriptor.id, shard);
     }
 
     /// Returns `None` for a node without a recent report, which may restart with any build.
@@ -217,6 +240,9 @@ impl Measurements {
         let NodeReport { worker_count, core_speed, disk_total_bytes, disk_available_bytes, .. } =
             node.map(|node| node.report).unwrap_or_default();
         let disk = DiskSpace { total_bytes: disk_total_bytes, available_bytes: disk_available_bytes };
+        // The planner no longer reserves the space of these copies, and the node's report may predate them.
+        let copy_sizes = node.into_iter().flat_map(|node| node.recent_copy_bytes);
+        let disk = copy_sizes.fold(disk, DiskSpace::deduct_copies);
         NodeState {
             mode,
             health: self.get_health(now, node_id),
@@ -263,5 +289,48 @@ mod tests {
         }
         let healths = [2, 3].map(|id| measurements.get_health(convert_time(21), NodeId(id)));
         assert_eq!(healths, [NodeHealth::Recovered(Duration::from_secs(1)), NodeHealth::Live]);
+    }
+
+    #[test]
+    fn deduct_a_completed_copy_until_its_target_has_measured_its_free_space() {
+        let (now, target) = (MonotonicTime::default(), NodeId(2));
+        let node = NodeReport {
+            disk_total_bytes: 1000,
+            disk_available_bytes: 300,
+            traffic: Some(Traffic::default()),
+            ..NodeReport::default()
+        };
+        let target_report = LoadReport { node_id: target, node: Some(node), ..LoadReport::default() };
+        let build_leader_report = |descriptor: &ShardDescriptor, size_bytes, is_extra_copy_complete| {
+            let load = ShardLoad { size_bytes, is_extra_copy_complete, ..ShardLoad::default() };
+            LoadReport {
+                node_id: NodeId(1),
+                shards: vec![(descriptor.clone(), Some(load))],
+                ..LoadReport::default()
+            }
+        };
+        let empty = ShardDescriptor { id: ShardId(1), ..ShardDescriptor::default() };
+        let copied = ShardDescriptor { extra_copy: Some(target), ..empty.clone() };
+        let pending_move = Some(zonemeta_protocol::ReplicaMove { from: NodeId(3), to: target });
+        let moving = ShardDescriptor { pending_move, ..empty.clone() };
+        let moved = ShardDescriptor { nodes: vec![target], ..empty.clone() };
+        // A cancelled move takes no space, and no copy is deducted from the reserve of writes, which is 100.
+        for (before, after, size_bytes, expected_bytes) in [
+            (&copied, &copied, 150, 150),
+            (&moving, &moved, 150, 150),
+            (&moving, &empty, 150, 300),
+            (&copied, &copied, 250, 100),
+        ] {
+            let mut measurements = Measurements::default();
+            let mut record_report = |report: &LoadReport| {
+                measurements.record_report(now, Duration::ZERO, report);
+                measurements.get_node_state(now, target, NodeMode::Active).disk.unwrap().available_bytes
+            };
+            record_report(&target_report);
+            assert_eq!(record_report(&build_leader_report(before, size_bytes, false)), 300);
+            let completion = build_leader_report(after, size_bytes, after.extra_copy.is_some());
+            let reports = [&completion, &completion, &target_report, &target_report, &target_report];
+            assert_eq!(reports.map(record_report), [[expected_bytes; 4].as_slice(), &[300]].concat()[..]);
+        }
     }
 }

@@ -62,6 +62,14 @@ impl DiskSpace {
         self.available_bytes.saturating_sub(self.compute_write_reserve())
     }
 
+    /// Deducts `size_bytes` from the space that copies may take. They may be counted already, so they make no disk low.
+    pub fn deduct_copies(self, size_bytes: u64) -> DiskSpace {
+        DiskSpace {
+            available_bytes: self.available_bytes - size_bytes.min(self.compute_spare_bytes()),
+            ..self
+        }
+    }
+
     /// Whether writes have used half of their reserve, so that copies must give their space back.
     pub(crate) fn is_low(self) -> bool {
         self.available_bytes < self.compute_write_reserve() / 2
