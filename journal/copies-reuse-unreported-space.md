@@ -12,7 +12,7 @@ In between, the copy counted in neither, and a second round could take the same 
 writes, so it cancels no move and marks no disk as low.
 
 **Evidence.** The cause was found by reading. Eight reruns of the case refused no put, but their disks peaked at up to 60.9 MiB, of 63, mostly within two seconds of the first copies.
-Unfinished merges held up to 4.8 MiB at a peak. Tables that a snapshot kept, which were another guess, were not seen to matter.
+At a peak, unfinished merges held up to 4.8 MiB and replaced tables up to 2.5, which only the reserve of writes covers. Two reruns with the fix peaked at 53.5 and 58.5 MiB, too few to prove that the failure is gone.
 
 **Cost.** A target with little space gets its next copies up to 3 s later. A new controller knows of no copy that completed just before its election.
 
