@@ -10,8 +10,7 @@ One get returned the record, and the next found no bucket.
 
 **Fix.** Reads count every tombstone up to the reconciliation's proposal as applied. The request holds only committed state of the catalog.
 
-**Other places.** Listings and version reads use the same check. A deletion task that had the shard's answer before the loss, and outlasts the recovery, can still decide after a read of such a record. That takes a
-`delete_bucket` whose timeout exceeds the whole outage. It removes only a record whose delete was acknowledged, and the fence admits no new write. This was found by reading, and not reproduced.
+**Other places.** Listings and version reads use the same check. A deletion that is still undecided at the recovery had [a similar bug](deletion-removes-reappeared-record.md).
 
 **Cost.** None.
 

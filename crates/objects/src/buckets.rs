@@ -6,7 +6,8 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
-    BucketId, BucketLayout, BucketState, ERA_SHIFT, PROBE_ATTEMPT, Position, PositionRange, Reply, codec,
+    BucketId, BucketLayout, BucketState, ERA_SHIFT, PROBE_ATTEMPT, Position, PositionRange, Rejection, Reply,
+    codec,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{RowReader, ScanStep, StorageResult, WriteBatchBuilder};
@@ -99,6 +100,16 @@ impl ObjectMachine {
         let status = self.buckets.get_status(bucket_id);
         status.value.state == BucketState::Deleted
             && status.sequence <= self.pipeline.get_applied_sequence().max(self.buckets.reconciled.sequence)
+    }
+
+    /// A recovered shard serves no read during a deletion. The attempt may have found the shard empty before the recovery
+    /// lost the delete of a record, and can still be decided on that result.
+    pub(crate) fn find_read_rejection(&self, bucket_id: BucketId) -> Option<Rejection> {
+        if self.is_deletion_applied(bucket_id) {
+            return Some(Rejection::BucketDeleted);
+        }
+        (self.descriptor.get_era() > 0 && self.buckets.get_status(bucket_id).value.state != BucketState::Open)
+            .then_some(Rejection::BucketFenced)
     }
 
     pub(crate) fn set_bucket_status(&mut self, layout: BucketLayout, status: BucketStatus) {

@@ -259,8 +259,8 @@ impl ObjectMachine {
                 range: PositionRange { start: position, .. },
                 kind: ScanKind::Objects | ScanKind::Versions { .. } | ScanKind::Uploads,
                 ..
-            }) if self.is_deletion_applied(get_bucket_id(&position)) => {
-                context.effects.responses.push((reply_id, Err(Rejection::BucketDeleted)));
+            }) if let Some(rejection) = self.find_read_rejection(get_bucket_id(&position)) => {
+                context.effects.responses.push((reply_id, Err(rejection)));
             }
             ShardRequest::Get { position } => serve_get(context, &self.memory, reply_id, &position)?,
             ShardRequest::Query { position, query } => self.start_query(context, reply_id, position, query),

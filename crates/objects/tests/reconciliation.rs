@@ -257,6 +257,23 @@ fn reject_reads_of_bucket_with_decided_deletion_while_reconciliation_is_in_fligh
     assert_eq!(shard.execute_request(build_get("key")), Err(Rejection::BucketDeleted));
 }
 
+/// The deletion's task has found the shard empty, and the recovery has lost the record's delete and the fence.
+#[test]
+fn reject_reads_of_reappeared_record_until_deletion_is_decided() {
+    for decision in [Open, Deleted] {
+        let mut shard = Shard::new();
+        shard.put_object("key", &[]);
+        recover_shard(&mut shard);
+        let deletions = vec![(LAYOUT, 1, Fenced)];
+        reconcile_shard(&mut shard, Reconciliation { deletions, ..build_reconciliation_with_bucket(1, 0) });
+        assert_eq!(shard.execute_request(build_get("key")), Err(Rejection::BucketFenced));
+        shard.change_leader();
+        assert_eq!(shard.execute_request(build_get("key")), Err(Rejection::BucketFenced));
+        shard.submit_request(build_state_change(1, decision));
+        assert_eq!(shard.execute_request(build_get("key")).is_ok(), decision == Open);
+    }
+}
+
 #[test]
 fn assign_revisions_above_import_that_replaced_relocated_record_after_recovery() {
     let mut shard = Shard::new();
