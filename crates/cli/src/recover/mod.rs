@@ -11,8 +11,8 @@ use zonemeta_client::recovery::{
     RecoveryDecision, RecoveryPlanner, build_reconciliation_probe, fetch_whole_map, send_waiver,
 };
 use zonemeta_protocol::{
-    Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, Operation, Output, Reply, RequestBody, ShardDescriptor,
-    ShardId, VERSION_6,
+    Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, Operation, Output, Position, Reply, RequestBody,
+    ShardDescriptor, ShardId, VERSION_6,
 };
 
 use self::report::{Outcome, ShardReport};
@@ -29,6 +29,8 @@ const UPGRADE_NOTICE: &str = "\
 The recovery is incomplete: at cluster version 5, shards still acknowledge writes to lost and deleted buckets from any
 process that has cached one. Before writes resume, run `zonemeta admin upgrade`, which needs every registered node.
 Otherwise stop all nodes, proxies and native clients, and then start them.";
+
+type ShardDecision = (ShardId, Result<RecoveryDecision, String>);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("mode").required(true))]
@@ -54,11 +56,36 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
         };
         ShardReport::new(shard_id, outcome.unwrap_or_else(|error| Outcome::Failed { error }))
     };
-    let decisions = plan_shards(session, arguments.shard.map(ShardId)).await?;
+    let (decisions, recovered_shards) = plan_shards(session, arguments.shard.map(ShardId)).await?;
     let mut reports: Vec<_> =
         stream::iter(decisions).map(finish_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
     // The controller and the object shards wait for each other.
-    future::join_all(reports.iter_mut().map(|report| wait_for_reconciliation(session, report))).await;
+    let timeout = if arguments.dry_run { Duration::ZERO } else { RECONCILIATION_TIMEOUT };
+    let finish_report = async |report: &mut ShardReport| {
+        if let Outcome::Reconciling(plan) = &report.outcome
+            && wait_for_reconciliation(session, report.shard_id, &plan.start, timeout).await
+        {
+            report.outcome = Outcome::Recovered(plan.clone());
+        }
+    };
+    // A shard stays in `recovered_shards` for good, so a reconciled one is reported only if it is the controller.
+    let check_earlier_recovery = async |(shard_id, start): (ShardId, Position)| match wait_for_reconciliation(
+        session, shard_id, &start, timeout,
+    )
+    .await
+    {
+        false => Some(ShardReport::new(shard_id, Outcome::StillReconciling)),
+        true if shard_id == ShardId::CONTROLLER => {
+            Some(ShardReport::new(shard_id, Outcome::RecoveredEarlier))
+        }
+        true => None,
+    };
+    let (_, earlier_reports) = future::join(
+        future::join_all(reports.iter_mut().map(finish_report)),
+        future::join_all(recovered_shards.into_iter().map(check_earlier_recovery)),
+    )
+    .await;
+    reports.extend(earlier_reports.into_iter().flatten());
     let reports = report::print_reports(session, reports)?;
     if reports.iter().any(ShardReport::is_executed)
         && let Ok(status) = session.client.get_placement(None).await
@@ -73,14 +100,19 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
     Ok(())
 }
 
-async fn wait_for_reconciliation(session: &Session, report: &mut ShardReport) {
-    let Outcome::Reconciling(plan) = &report.outcome else { return };
-    let deadline = Instant::now() + RECONCILIATION_TIMEOUT;
-    while Instant::now() < deadline {
-        let probe = build_reconciliation_probe(report.shard_id, plan.start.clone());
-        if session.client.execute(probe, Options::default()).await.is_ok() {
-            report.outcome = Outcome::Recovered(plan.clone());
-            return;
+/// Returns whether the shard's reconciliation has ended. Probes at least once, whatever `timeout` is.
+async fn wait_for_reconciliation(
+    session: &Session,
+    shard_id: ShardId,
+    start: &Position,
+    timeout: Duration,
+) -> bool {
+    let deadline = Instant::now() + timeout;
+    loop {
+        let probe = build_reconciliation_probe(shard_id, start.clone());
+        let is_reconciled = session.client.execute(probe, Options::default()).await.is_ok();
+        if is_reconciled || Instant::now() >= deadline {
+            return is_reconciled;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -110,11 +142,11 @@ pub async fn fetch_eras(session: &Session) -> Result<(u64, u64)> {
     Ok((shard_era, map.controller.get_era()))
 }
 
-/// Plans `shard_id`, or else every shard without a leader.
+/// Plans `shard_id`, or else every shard without a leader. Without `shard_id`, also lists the shards of earlier recoveries.
 async fn plan_shards(
     session: &Session,
     shard_id: Option<ShardId>,
-) -> Result<Vec<(ShardId, Result<RecoveryDecision, String>)>> {
+) -> Result<(Vec<ShardDecision>, Vec<(ShardId, Position)>)> {
     // The status also opens the connections, a few at a time.
     let node_ids = session.client.get_status().await?.nodes.iter().map(|node| node.id).collect();
     let call_node = async |node_id, body| call_node(session, node_id, body).await;
@@ -126,7 +158,9 @@ async fn plan_shards(
         Ok(RecoveryDecision::NoSurvivor) if is_named => (shard_id, planner.plan_empty_shard(shard_id).await),
         decision => (shard_id, decision),
     };
-    Ok(stream::iter(shard_ids).map(plan_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await)
+    let decisions =
+        stream::iter(shard_ids).map(plan_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
+    Ok((decisions, if is_named { Vec::new() } else { planner.list_recovered_shards() }))
 }
 
 async fn execute_decision(

@@ -49,6 +49,12 @@ pub enum Outcome {
     /// Recovered and copied, but the shards and the catalog do not agree yet.
     Reconciling(Plan),
     Recovered(Plan),
+    /// An earlier command has recovered the shard, and its reconciliation has not ended.
+    #[serde(rename = "reconciling")]
+    StillReconciling,
+    /// An earlier command has recovered the controller, and every shard agrees with its catalog.
+    #[serde(rename = "recovered")]
+    RecoveredEarlier,
     Failed {
         error: String,
     },
@@ -98,6 +104,11 @@ impl ShardReport {
 
     pub fn is_executed(&self) -> bool {
         matches!(self.outcome, Outcome::Copying(_) | Outcome::Reconciling(_) | Outcome::Recovered(_))
+            || self.is_earlier_recovery()
+    }
+
+    fn is_earlier_recovery(&self) -> bool {
+        matches!(self.outcome, Outcome::StillReconciling | Outcome::RecoveredEarlier)
     }
 
     fn find_plan(&self) -> Option<&Plan> {
@@ -110,6 +121,15 @@ impl ShardReport {
         }
     }
 
+    fn describe_reconciliation(&self) -> &'static str {
+        if self.shard_id == ShardId::CONTROLLER {
+            "it creates and deletes no bucket until every shard has had a leader, and has stopped taking writes to \
+             lost buckets"
+        } else {
+            "it serves once the controller has recorded the recovery"
+        }
+    }
+
     fn format_line(&self) -> String {
         let text = match &self.outcome {
             Outcome::HasQuorum => "refused, because a quorum is reachable".to_owned(),
@@ -119,16 +139,22 @@ impl ShardReport {
             }
             Outcome::Planned(plan) => format!("would be recovered {}", plan.format_source()),
             Outcome::Copying(plan) => {
-                format!("recovered {}; it serves once a second zone has its snapshot", plan.format_source())
+                format!(
+                    "copying after its restart {}; it serves once a second zone has its snapshot",
+                    plan.format_source()
+                )
             }
-            Outcome::Reconciling(plan) if self.shard_id == ShardId::CONTROLLER => format!(
-                "recovered {}; it creates and deletes no bucket until every shard has had a leader, and has stopped \
-                 taking writes to lost buckets",
-                plan.format_source()
-            ),
             Outcome::Reconciling(plan) => {
-                format!("recovered {}; it serves once the controller has recorded that", plan.format_source())
+                format!(
+                    "reconciling after its restart {}; {}",
+                    plan.format_source(),
+                    self.describe_reconciliation()
+                )
             }
+            Outcome::StillReconciling => {
+                format!("reconciling after an earlier recovery; {}", self.describe_reconciliation())
+            }
+            Outcome::RecoveredEarlier => "recovered by an earlier command".to_owned(),
             Outcome::Recovered(plan) => format!("recovered {}", plan.format_source()),
             Outcome::Failed { error } => format!("failed: {}", escape_message(error)),
         };
@@ -165,7 +191,7 @@ pub fn print_reports(session: &Session, mut reports: Vec<ShardReport>) -> Result
              zonemeta import FILE --restore-deleted --range {range}"
         ))?;
     }
-    if reports.is_empty() {
+    if reports.iter().all(ShardReport::is_earlier_recovery) {
         print_line("every shard has a leader")?;
     }
     Ok(reports)

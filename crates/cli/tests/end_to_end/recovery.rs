@@ -42,6 +42,11 @@ fn recover_every_shard_and_controller_after_loss_of_two_zones() {
     assert!(get_array(&report["shards"]).iter().all(|shard| shard["survivor"] == json!(1)), "{report}");
     assert!(get_array(&report["shards"]).iter().all(|shard| shard["result"] == "recovered"), "{report}");
     cluster.wait_until_replicated();
+    wait_until(|| {
+        let report = run_recover(&cluster, &["--dry-run", "--json"]).expect_json();
+        let expected = json!([{"shard_id": 0, "result": "recovered"}]);
+        if report["shards"] == expected { Ok(()) } else { Err(format!("the repetition reported {report}")) }
+    });
     cluster.kill_node(0);
     let client = cluster.connect_http(1);
     model.check_keys(&client);

@@ -202,6 +202,13 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         shards.filter(|shard| !self.served_shards.contains(shard)).map(|(id, _)| id).collect()
     }
 
+    /// Returns the start of each shard that has a leader and was recovered at any time.
+    pub fn list_recovered_shards(&self) -> Vec<(ShardId, Position)> {
+        let shards = self.map.iter_groups().filter(|shard| shard.get_era() > 0);
+        let shards = shards.filter(|shard| self.served_shards.contains(&(shard.id, shard.get_era())));
+        shards.map(|shard| (shard.id, shard.range.start.clone())).collect()
+    }
+
     pub async fn plan_shard(&self, shard_id: ShardId) -> Result<RecoveryDecision, String> {
         let survey = self.survey_shard(shard_id).await?;
         if survey.has_quorum() {
