@@ -154,6 +154,9 @@ impl Importer {
             .then(|| RangeFilter::new(self.client.clone(), self.options, arguments.ranges.clone()));
         while let Some(line) = reader.read_line()? {
             let line_number = reader.line_number;
+            if let (Some(filter), Line::Bucket(bucket)) = (&mut filter, &line) {
+                filter.record_bucket(bucket);
+            }
             match line {
                 _ if line_number < arguments.start_line => continue,
                 Line::Header(_) | Line::End { .. } => {}

@@ -7,10 +7,11 @@ use futures_util::{StreamExt, stream};
 use tokio::sync::watch;
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
-    BucketLayout, BucketState, Operation, Output, PROBE_ATTEMPT, PositionRange, Reply, ShardId, ShardRequest,
+    BucketInfo, BucketLayout, BucketState, Operation, Output, PROBE_ATTEMPT, PositionRange, Reply, ShardId,
+    ShardRequest,
 };
 
-use super::range::fetch_layout;
+use super::range::fetch_bucket;
 
 const CONCURRENT_STRIPE_COUNT: usize = 64;
 /// The delay after a pass over all shards is this multiple of its duration, within the two limits.
@@ -23,7 +24,7 @@ pub async fn extend_retention(client: Client, mut bucket: watch::Receiver<String
     let _ = bucket.changed().await;
     while bucket.has_changed().is_ok() {
         let (name, started_at) = (bucket.borrow().clone(), Instant::now());
-        if let Ok(Some(layout)) = fetch_layout(&client, Options::default(), name).await {
+        if let Ok(Some(BucketInfo { layout, .. })) = fetch_bucket(&client, Options::default(), name).await {
             stream::iter(layout.iter_stripe_ranges())
                 .for_each_concurrent(CONCURRENT_STRIPE_COUNT, |range| extend_stripe(&client, layout, range))
                 .await;

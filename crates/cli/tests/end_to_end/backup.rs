@@ -282,6 +282,26 @@ fn restore_a_bucket_whose_name_is_no_longer_valid() {
 }
 
 #[test]
+fn restore_no_object_of_a_deleted_bucket_into_its_successor_with_a_range() {
+    let (cluster, directory) = (get_shared_cluster(), tempfile::tempdir().unwrap());
+    let bucket = cluster.connect_http(0).create_bucket();
+    cluster.connect_http(0).put_object(&bucket, "key", json!({})).expect_version();
+    let text = export_file(&cluster, &directory.path().join("export"), &format!("--bucket {bucket}"));
+    let count_imports = |start_line| {
+        let options = format!("--restore-deleted --range 00-ffffffffffffffff --start-line {start_line}");
+        let counts = import_text(&cluster, &text, &options).expect_json();
+        counts["imported_count"].as_u64().unwrap() + counts["skipped_count"].as_u64().unwrap()
+    };
+    assert_eq!(count_imports(1), 1);
+    for command in
+        [format!("delete {bucket} key"), format!("bucket delete {bucket}"), format!("bucket create {bucket}")]
+    {
+        run_line(&cluster, &command).expect_success();
+    }
+    assert_eq!([1, 3].map(count_imports), [0, 0]);
+}
+
+#[test]
 fn restore_an_empty_shard_and_undo_no_delete_of_another() {
     let (mut cluster, directory) = (DevCluster::start(6), tempfile::tempdir().unwrap());
     cluster.wait_until_replicated();
