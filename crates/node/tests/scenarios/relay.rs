@@ -5,6 +5,7 @@ use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
 use crate::moves::move_to_new_node;
+use crate::standbys::{Outage, start_with_standbys};
 
 fn build_relayed_put(cluster: &mut Cluster, value: u64) -> RequestBody {
     RequestBody::Relay(SHARD, ShardRequest::Write(cluster.build_put(SHARD, "key", value)).into())
@@ -57,6 +58,20 @@ fn write_and_read_through_node_without_replica() {
         assert_eq!(cluster.call_worker(entry_node, put), Err(Rejection::Indeterminate));
         assert_eq!(cluster.get_value(SHARD, "key"), Some(2));
     }
+}
+
+/// journal/standbys-relay-nothing.md has the argument.
+#[test]
+#[should_panic(expected = "the request was not relayed")]
+fn known_issue_refuse_relay_at_voter_that_reaches_only_standbys() {
+    let Outage { mut cluster, leader, follower, .. } = start_with_standbys(|_| {});
+    cluster.network.cut_link(leader, follower);
+    cluster.run_for(5 * SECOND);
+    cluster.put_value(SHARD, "key", 1);
+    let entry_node = if cluster.find_leader(SHARD) == Some(leader) { follower } else { leader };
+    let put = build_relayed_put(&mut cluster, 2);
+    let result = cluster.call_worker(entry_node, put);
+    assert!(matches!(result, Ok(Reply::Outcome(_))), "the request was not relayed: {result:?}");
 }
 
 #[test]
