@@ -8,3 +8,6 @@ An independent model-run test of the operator's tools found it by combining `doc
 - **Fix.** It copies the longest values in the output directory, and both pages say to keep them there.
 - **Limit.** The command cannot see a value that was changed only on the hosts. That would need a cluster setting, and thus a new stored type.
 - **Test.** `give_an_added_node_the_grace_period_and_retention_of_the_generated_ones`.
+
+An independent model-run review found that the fix ignored nodes with the default. If one directory set 60 s, a new node got that instead of one hour.
+An absent value now counts as the default. The test is `give_an_added_node_the_default_durations_if_one_node_has_shorter_ones`.

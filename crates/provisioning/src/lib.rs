@@ -93,15 +93,21 @@ impl NodeGenerator {
     }
 
     /// `nodes` must include each ID of `hosts`. Each shard's leader applies its own grace period and outcome retention, so
-    /// the configurations get the longest that any node's directory sets.
+    /// the configurations get the longest that any node's directory sets or leaves at the default.
     pub fn build_configs<'a>(
         &self,
         hosts: impl Iterator<Item = (NodeId, &'a HostSpec)>,
         nodes: &[NodeInfo],
     ) -> anyhow::Result<Vec<NodeConfig>> {
         let existing = self.load_configs()?;
-        let garbage_grace_period_s = existing.iter().filter_map(|config| config.garbage_grace_period_s).max();
-        let outcome_retention_s = existing.iter().filter_map(|config| config.outcome_retention_s).max();
+        let garbage_grace_period_s = existing
+            .iter()
+            .max_by_key(|config| config.resolve_durations().0)
+            .and_then(|config| config.garbage_grace_period_s);
+        let outcome_retention_s = existing
+            .iter()
+            .max_by_key(|config| config.resolve_durations().1)
+            .and_then(|config| config.outcome_retention_s);
         let build_host_config = |(id, host)| {
             let config = build_config(id, host, nodes, self.authority.is_some())?;
             Ok(NodeConfig { garbage_grace_period_s, outcome_retention_s, ..config })

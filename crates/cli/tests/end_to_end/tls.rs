@@ -137,3 +137,17 @@ fn give_an_added_node_the_grace_period_and_retention_of_the_generated_ones() {
     let text = std::fs::read_to_string(path).unwrap();
     assert!(settings.iter().all(|setting| text.contains(setting)), "{text}");
 }
+
+#[test]
+fn give_an_added_node_the_default_durations_if_one_node_has_shorter_ones() {
+    let (cluster, ports) = (DevCluster::start(3), PortRange::reserve());
+    let directory = tempfile::tempdir().unwrap();
+    let path = generate_cluster(directory.path(), &ports).into_iter().next().unwrap();
+    let settings = "garbage_grace_period_s = 60\noutcome_retention_s = 60\n".to_owned();
+    std::fs::write(&path, settings + &std::fs::read_to_string(&path).unwrap()).unwrap();
+    let line =
+        format!("add-node --output-dir {} a=127.0.0.1:{}", directory.path().display(), ports.base_port + 8);
+    let path = get_string(&cluster.run_admin(&line).expect_json()["node_configs"][0]);
+    let text = std::fs::read_to_string(path).unwrap();
+    assert!(!text.contains("_s = 60"), "{text}");
+}

@@ -45,6 +45,17 @@ const MAX_CLIENT_COUNT: u64 = 16_384;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 
+impl NodeConfig {
+    /// Returns `garbage_grace_period_s` and `outcome_retention_s`, with the default for each that is absent.
+    pub fn resolve_durations(&self) -> (u64, u64) {
+        let defaults = NodeSettings::new(self.id, self.nodes.clone(), self.data_directory.clone());
+        (
+            self.garbage_grace_period_s.unwrap_or(defaults.garbage_grace_period.as_secs()),
+            self.outcome_retention_s.unwrap_or(defaults.outcome_retention.as_secs()),
+        )
+    }
+}
+
 pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
     let mut settings = NodeSettings::new(config.id, config.nodes.clone(), config.data_directory.clone());
     settings.worker_count = compute_worker_count(config);
