@@ -11,7 +11,10 @@ could not finish its survey, and no repair was running. The wait was the same as
 **The wait is necessary.** [Both cases](necessary-waits.md) have two executions that the reachable nodes cannot tell apart: the only arbiter on three nodes, and the zone that failed last on more.
 Neither a leader's old term nor an extra copy is evidence: the two other voters can elect a leader and commit without either. The [sketch](old-disks.md) that ends the wait would let the restore of a zone lose writes in one more way, and was not built.
 
-**Fix.** The client reports the repair of a leader that does not serve only if no other member awaits a node. The promise check is unchanged, and still rejects a wait for a repair.
+**Fix.** The client reports the repair of a leader that does not serve only if no other voter awaits a node. The promise check is unchanged, and still rejects a wait for a repair.
+
+A model-run review found that at first an extra copy or a move's target counted too. No commit needs those, so their wait hid a real wait for a snapshot, from the operator and from the promise check.
+`report_repair_while_only_an_extra_copy_awaits_a_node` failed before.
 
 **Limit.** A shard with both kinds of wait shows its repair only after the waiver.
 

@@ -155,10 +155,14 @@ impl StatusTask {
             });
         let replicas = self.survey.get_replicas(shard.id).iter().chain(parents);
         // An elected leader does not serve while its first commit waits for a repair. It repairs nothing while another
-        // member awaits a node, and a waiver ends that wait.
+        // voter awaits a node, and a waiver ends that wait. No commit needs an extra copy or the target of a move.
         let is_repairing = |(sender_id, sender): &&(NodeId, ReplicaStatus)| {
-            let is_member = |id| sender.voters.contains(id) || sender.learners.contains(id);
-            let mut others = replicas.clone().filter(|(id, _)| id != sender_id && is_member(id));
+            // A wiped voter is in `learners` until it has its rows.
+            let is_voter = |id| {
+                sender.voters.contains(id)
+                    || sender.learners.contains(id) && sender.descriptor.nodes.contains(id)
+            };
+            let mut others = replicas.clone().filter(|(id, _)| id != sender_id && is_voter(id));
             sender.repair_bytes > 0 && others.all(|(_, other)| other.awaited_nodes.is_empty())
         };
         let senders = self.survey.get_replicas(shard.id).iter().filter(is_repairing);

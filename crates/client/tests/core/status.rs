@@ -82,6 +82,28 @@ fn report_no_repair_while_its_receiver_awaits_a_node() {
     }
 }
 
+/// Node 1 was elected, and node 3 is down. The learner on node 2 is a wiped voter only if the descriptor lists it.
+#[test]
+fn report_repair_while_only_an_extra_copy_awaits_a_node() {
+    for (voter_id, expected_bytes) in [(2, 0), (4, 4096)] {
+        let mut harness = Harness::new();
+        harness.submit(Operation::GetStatus);
+        while let Some(sent) = harness.wait_for_request() {
+            let mut replica = ReplicaStatus {
+                repair_bytes: if sent.node == 1 { 4096 } else { 0 },
+                awaited_nodes: vec![NodeId(3)],
+                learners: vec![NodeId(2)],
+                ..build_replica(1, 4, false, &[1, 3])
+            };
+            replica.descriptor.nodes = [1, voter_id, 3].map(NodeId).into();
+            let replicas = if sent.node == 3 { Vec::new() } else { vec![replica] };
+            harness.answer(&sent, Ok(Reply::Replicas { worker_count: 1, replicas, peers: Box::default() }));
+        }
+        let Output::Status(status) = harness.take_output() else { panic!("expected Status") };
+        assert_eq!(status.shards[0].repair_bytes, expected_bytes, "voter_id={voter_id}");
+    }
+}
+
 /// Node 1 never answers. Returns whether it is reported as live, and the leader of shard 1.
 fn survey_without_first_node(is_heard_by_peers: bool) -> (bool, Option<NodeId>) {
     let mut harness = Harness::new();
