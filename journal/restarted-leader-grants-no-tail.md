@@ -27,6 +27,13 @@ The invariant is that two voters never both have a tail.
 behind and takes no entries, which also covers a pending split and a full tail. The client reports the repair of a leader that does not serve yet. No rule of quorums reads either.
 `name_failed_voter_while_restarted_leader_waits_for_a_snapshot`, `name_failed_voter_only_while_the_tail_takes_no_entries` and `report_repair_of_elected_leader_that_does_not_serve` test that.
 
+**Attempt.** A leader granted the tail without that knowledge. The expected failure then committed at once. But a grant is not logged, so L's disk does not show whether it gave T a tail before the restart.
+In `survive_loss_of_restarted_leader_while_failed_voter_has_a_tail` it did. With the attempt, F took a second tail, and F and T had no leader after L's loss: only L had the rows, so its zone's loss would
+lose acknowledged writes. The attempt was reverted, and that test remains.
+
+A safe fix must log T's completeness in each term, and sync the end of that record before a grant leaves. That adds a record type, and a sync to the failover. It would help only after a waiver, because a rolled-back
+disk can have lost the end of the record. It was not built.
+
 **Cost.** About 30 bytes of log per shard and suspension.
 
 **Tests.** `grant_and_continue_tail_after_leader_restarts_without_third_voter` replaces an expected failure, and fails without either part. `grant_no_tail_by_record_of_suspension_that_has_ended` fails if an unconfirmed record is used.

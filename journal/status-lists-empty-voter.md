@@ -13,6 +13,9 @@ A node that cannot read its disk counts the same voters before it abandons that 
 It voted, and the status denied that. Only the early confirmation now removes a node from `voters`. Any other voter without rows is in `voters` and in `learners`. `zonemeta status`, the dashboard
 and a node with an unreadable disk count it as no copy. `list_voter_without_rows_as_voter_and_learner` failed before, with a missed split. A new field would have changed the format of the status.
 
+A model-run review found three more readers that took `voters` for complete copies: the simulator's checks of a repair and of standbys, which had thereby become weaker, and the benchmark's guard
+between two wipes (`count_voter_without_rows_as_no_copy`). They now exclude `learners` too.
+
 **Limit.** The next leader knows of the missing rows only once that replica has answered it, and then puts it in both lists.
 
 **Rejected.** Listing every replica that is installing a snapshot, or that does not exist yet, would make `voters` change during each catch-up and split.

@@ -104,6 +104,7 @@ impl LastingFaults {
             self.is_zone_lost(get_zone(get_node_index(node_id)))
                 || is_current(node_id)
                     && leader.voters.contains(&node_id)
+                    && !leader.learners.contains(&node_id)
                     && find_status(node_id).is_some_and(|status| status.voters.contains(&node_id))
         };
         leader.descriptor.nodes.iter().all(is_voter_repaired)

@@ -25,7 +25,8 @@ const FAILOVER_TIMEOUT: Nanos = 5 * SECOND;
 pub fn has_standbys(replicas: &[(NodeId, ReplicaStatus)], survivors: &[usize]) -> bool {
     let is_survivor = |id| survivors.contains(&get_node_index(id));
     let Some((_, leader)) = replicas.iter().find(|(_, status)| status.is_serving) else { return false };
-    let voters = replicas.iter().filter(|&&(id, _)| leader.voters.contains(&id) && is_survivor(id));
+    let has_rows = |id| leader.voters.contains(&id) && !leader.learners.contains(&id);
+    let voters = replicas.iter().filter(|&&(id, _)| has_rows(id) && is_survivor(id));
     // A move within the lost zone cannot proceed, and changes no quorum.
     leader.descriptor.pending_move.is_none_or(|pending| !is_survivor(pending.to))
         && leader.standbys.iter().filter(|&&id| is_survivor(id) && !leader.voters.contains(&id)).count() == 2
@@ -97,7 +98,8 @@ impl World {
     }
 
     /// Returns the shards for which the loss of `failing_node` is a third failure. They serve only through their standbys,
-    /// because the link between their two remaining voters waits for `lost_zone` in a listed case.
+    /// because the link between their two remaining voters waits for an arbiter in `lost_zone` in a listed case.
+    /// Either voter has a quorum with both standbys, so `failing_node` must have a standby.
     fn list_shards_with_waiting_voter(
         &self,
         lost_zone: usize,
@@ -110,10 +112,12 @@ impl World {
                 let (node, peer) = (get_node_index(*node_id), get_node_index(peer_id));
                 exposed.links.contains(&(node, peer)) || exposed.links.contains(&(peer, node))
             };
+            let mut arbiters =
+                self.iter_workers(get_node_index(*node_id)).flat_map(Worker::iter_awaited_arbiters);
             status.voters.contains(node_id)
-                && status.awaited_nodes.iter().any(is_lost)
+                && arbiters.any(|id| is_lost(&id) && status.awaited_nodes.contains(&id))
                 && status.voters.iter().filter(|id| !is_lost(id)).any(is_link_exposed)
-                && status.voters.iter().chain(&status.standbys).any(|&id| id == get_node_id(failing_node))
+                && status.standbys.contains(&get_node_id(failing_node))
         };
         let shards = self.list_replicas().into_iter();
         shards.filter(|(_, replicas)| replicas.iter().any(is_waiting)).map(|(shard_id, _)| shard_id).collect()

@@ -6,6 +6,7 @@ use anyhow::Result;
 use rustix::time::ClockId;
 use tokio::time::{sleep, sleep_until, timeout_at};
 use zonemeta_client::Client;
+use zonemeta_protocol::NodeId;
 use zonemeta_testbed::{Action, NodeStatistics, Testbed};
 
 use super::cluster::{Cluster, iter_groups, list_active_faults};
@@ -146,7 +147,12 @@ async fn guard_wipes(cluster: &Cluster<'_>, plan: &RunPlan, origin: Instant) {
     }
 }
 
-/// Returns once, after `start`, every group has a leader and a voter in each zone.
+/// A node in both `voters` and `learners` has no rows yet.
+fn has_all_copies(voters: &[NodeId], learners: &[NodeId]) -> bool {
+    voters.iter().filter(|id| !learners.contains(id)).count() >= ZONE_COUNT
+}
+
+/// Returns once, after `start`, every group has a leader and a voter with rows in each zone.
 async fn wait_for_all_voters(cluster: &Cluster<'_>, testbed: &Testbed, plan: &RunPlan, start: Instant) {
     sleep_until(start.into()).await;
     loop {
@@ -156,9 +162,22 @@ async fn wait_for_all_voters(cluster: &Cluster<'_>, testbed: &Testbed, plan: &Ru
         if is_settled
             && let Ok(status) = cluster.fetch_status().await
             && status.nodes.iter().all(|node| node.is_live)
-            && iter_groups(&status).all(|shard| shard.leader.is_some() && shard.voters.len() >= ZONE_COUNT)
+            && iter_groups(&status)
+                .all(|shard| shard.leader.is_some() && has_all_copies(&shard.voters, &shard.learners))
         {
             return;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_voter_without_rows_as_no_copy() {
+        let voters = [1, 2, 3].map(NodeId);
+        assert!(has_all_copies(&voters, &[NodeId(4)]));
+        assert!(!has_all_copies(&voters, &[NodeId(3)]));
     }
 }

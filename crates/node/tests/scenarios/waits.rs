@@ -236,6 +236,67 @@ fn known_issue_wait_when_standby_restarts_during_promotion_on_its_node() {
     assert_no_wait(&mut cluster);
 }
 
+/// The link between the two surviving voters waits for an arbiter in the lost zone. The standbys keep the shard writable.
+fn start_with_standbys_beside_waiting_link() -> Outage {
+    let mut outage = start_with_standbys(|settings| settings.worker_count = 1);
+    let (cluster, voters) = (&mut outage.cluster, [outage.leader, outage.follower]);
+    let arbiter = cluster.add_node(outage.absent);
+    cluster.run_for(5 * SECOND);
+    let standbys = outage.standbys;
+    cluster
+        .network
+        .hold_packets(move |header| standbys.contains(&header.from) && header.kind == Kind::Arbitration);
+    cluster.network.cut_link(voters[0], voters[1]);
+    cluster.run_for(5 * SECOND);
+    cluster[arbiter].power_off();
+    cluster.network.remove_all_rules();
+    cluster.run_for(3 * SECOND);
+    let is_waiting = |node_id| cluster.find_replica(node_id, SHARD).unwrap().awaited_nodes.contains(&arbiter);
+    assert!(voters.into_iter().any(is_waiting), "no voter awaits node {arbiter}");
+    cluster.put_value(SHARD, LOWER_KEY, 2);
+    outage
+}
+
+#[test]
+#[should_panic(expected = "the shard waited for its named nodes")]
+fn known_issue_wait_when_standby_fails_beside_link_whose_arbiter_is_lost() {
+    let Outage { mut cluster, standbys, .. } = start_with_standbys_beside_waiting_link();
+    cluster[standbys[1]].power_off();
+    assert_no_wait(&mut cluster);
+}
+
+#[test]
+fn serve_when_voter_fails_beside_link_whose_arbiter_is_lost() {
+    for index in 0..2 {
+        let Outage { mut cluster, leader, follower, .. } = start_with_standbys_beside_waiting_link();
+        cluster[[leader, follower][index]].power_off();
+        assert_writable_within(&mut cluster, 5 * SECOND, 3);
+    }
+}
+
+/// The restarted leader has no record of its grant. With a second tail, neither of the other voters could lead.
+#[test]
+fn survive_loss_of_restarted_leader_while_failed_voter_has_a_tail() {
+    let (mut cluster, [leader, successor, third]) = start_with_incomplete_node();
+    cluster[successor].power_off();
+    cluster.put_values(SHARD, 30, 3);
+    cluster.run_for(SECOND);
+    cluster.network.hold_packets(move |header| header.kind == Kind::SnapshotChunk && header.from == leader);
+    // The leader retains its log for the snapshot of the third voter until that one is down.
+    cluster[third].power_off();
+    cluster.run_for(2 * SECOND);
+    cluster[successor].power_on();
+    cluster.is_waiving_nodes = true;
+    cluster.run_for(8 * SECOND);
+    cluster[leader].cycle_power();
+    cluster.run_for(10 * SECOND);
+    cluster[leader].power_off();
+    cluster[third].power_on();
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.find_leader(SHARD).is_some(), "the two other voters have no leader");
+    cluster.assert_acknowledged_values();
+}
+
 /// No waiver ends this wait. The snapshot does. journal/restarted-leader-grants-no-tail.md has the argument.
 #[test]
 #[should_panic(expected = "the shard waited for a snapshot")]
