@@ -22,4 +22,8 @@ as a cluster of three does: one late link moves no leader, and neither do three.
 
 [The slow detection on three nodes](late-answers-end-suspicion.md#results) is a different case, and remains.
 
+**Review.** A model-run test limited two of nine nodes, in different zones, to 300 KiB/s for 16 s, 15 times with the fix and 15 times at `14c4605`. With the fix, a healthy node became lossy in every
+round, up to four times. No shard without a limited voter paused for over 0.7 s. The longest pause of a shard with one limited voter was 11.5 s with the fix and 13.8 s without, so two limits
+can still exceed 10 s. With seven nodes limited, all nine became lossy, and every shard was writable 3.2 s after the limits ended. With one zone limited, only its nodes did. Starved processors made none lossy, also during a zone's outage.
+
 **Tests.** `move_leader_whose_links_to_both_followers_are_delayed_although_most_links_are_not` failed before. `keep_leader_while_one_link_or_every_link_of_its_shard_is_delayed` checks the other side.

@@ -365,6 +365,39 @@ fn give_no_vote_to_standby_on_node_that_is_leaving_or_full() {
     }
 }
 
+/// The controller keeps a node registered while it has a standby. journal/standby-blocks-decommission.md has the attempt.
+#[test]
+#[should_panic(expected = "the standby stayed until its node stopped")]
+fn known_issue_keep_standby_on_decommissioning_node_although_its_zone_has_another() {
+    let Outage { mut cluster, follower, standbys: [other, decommissioning], .. } =
+        start_with_standbys(|settings| settings.worker_count = 1);
+    let spare = cluster.add_node(follower);
+    for _ in 0..30 {
+        let directives = zonemeta_protocol::Directives { is_drained: true, ..Default::default() };
+        cluster.send_directives(decommissioning, directives);
+        cluster.run_for(SECOND);
+    }
+    let has_standby = list_standbys(&cluster).contains(&decommissioning);
+    cluster[decommissioning].power_off();
+    wait_for_standbys(&mut cluster, vec![other, spare]);
+    assert_writable_within(&mut cluster, SECOND, 2);
+    assert!(!has_standby, "the standby stayed until its node stopped");
+}
+
+/// The zone has no other node for it, so a replacement would leave the shard without standbys.
+#[test]
+fn keep_voting_standby_on_drained_node() {
+    let Outage { mut cluster, leader, standbys, .. } =
+        start_with_standbys(|settings| settings.worker_count = 1);
+    for _ in 0..10 {
+        let directives = zonemeta_protocol::Directives { is_drained: true, ..Default::default() };
+        cluster.send_directives(standbys[1], directives);
+        cluster.run_for(SECOND);
+    }
+    cluster[leader].power_off();
+    assert_writable_within(&mut cluster, 2 * SECOND, 2);
+}
+
 #[test]
 fn refuse_standby_on_decommissioning_node_that_restarted_without_controller() {
     let Outage { mut cluster, follower, .. } = start_outage(|settings| {
