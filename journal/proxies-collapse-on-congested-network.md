@@ -16,3 +16,12 @@ reach their target when the proxy sees half of it. The proxy's window stays open
 **Cost.** On one congested network, callers of proxies yield to direct clients. HTTP callers have no window, and are unchanged.
 
 **Test.** `test_proxies_keep_serving_on_a_congested_network` was the expected failure.
+
+## Still open: immediate retries
+
+An independent model-run review ran `congestion-immediate.toml --proxies 3`, with a zone paused in the surge's fifth second. From the surge's second second to its end, at most 5 of 10,800 operations succeeded per second,
+before and after this fix. 95% of the failures were `retry_later`, and service was normal 2 s after the surge.
+
+**Presumed cause.** Immediate retries bypass the callers' windows, so nothing shortens the queue, and the proxies' windows close. A request does not carry its retry policy, so a proxy cannot treat them differently. No fix was tried.
+
+**Test.** `test_proxies_serve_immediate_retries_on_a_congested_network` is the expected failure.

@@ -43,7 +43,7 @@ enum State {
 #[derive(Clone, Copy)]
 pub(crate) struct EntryNode {
     pub peer: PeerIndex,
-    selected_at: MonotonicTime,
+    pub selected_at: MonotonicTime,
     /// Whether it has refused to pass on a request for a shard of which it has no replica.
     pub has_refused: bool,
     /// Whether its latest answer has reported no queue in the network. Longer relays would then only cost processor time.
@@ -134,17 +134,22 @@ impl Window {
         (other_count as f64) < self.size && self.estimator.mean.round_trip < MAX_DIRECT_ROUND_TRIP
     }
 
-    pub fn get_entry_peer(&self) -> Option<PeerIndex> {
-        self.entry_node.map(|entry_node| entry_node.peer)
+    pub fn get_entry_node(&self) -> Option<EntryNode> {
+        self.entry_node
+    }
+
+    /// Ends the use of the entry node if `sample` is timely, and its node reports no queue.
+    pub fn release_entry_node(&mut self, sample: Delays, interval: Duration) {
+        self.entry_node
+            .take_if(|_| interval < MAX_CONGESTED_CLIENT_DELAY && sample.queueing_delay < TARGET_DELAY / 4);
     }
 
     /// Call for each answer of the entry node, and for those of other nodes while it owes none. Only a queue on the paths
     /// to all its peers makes a node's `interval` reach [`MAX_CONGESTED_CLIENT_DELAY`], whatever the delay of this answer.
     pub fn record_network_state(&mut self, sent_at: MonotonicTime, sample: Delays, interval: Duration) {
-        let is_queue_reported = interval >= MAX_CONGESTED_CLIENT_DELAY;
-        self.entry_node.take_if(|_| !is_queue_reported && sample.queueing_delay < TARGET_DELAY / 4);
+        self.release_entry_node(sample, interval);
         if let Some(entry_node) = &mut self.entry_node {
-            entry_node.is_network_idle = !is_queue_reported
+            entry_node.is_network_idle = interval < MAX_CONGESTED_CLIENT_DELAY
                 && (sample.round_trip < 2 * TARGET_DELAY
                     || sent_at > entry_node.selected_at + QUEUE_DETECTION_TIME);
         }

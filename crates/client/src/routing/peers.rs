@@ -277,13 +277,15 @@ impl Peers {
         let expected_delay = distance + interval.saturating_sub(answer_gap / 4);
         let queueing_delay = round_trip.saturating_sub(expected_delay + core_context.get_local_delay());
         let sample = Delays { latency, round_trip, queueing_delay };
-        // One node without a queue must not spread the requests over all the others again.
-        if core_context
-            .window
-            .get_entry_peer()
-            .is_some_and(|entry| entry == index || self[entry].outstanding_count == 0)
-        {
-            core_context.window.record_network_state(sent_at, sample, interval);
+        if let Some(entry_node) = core_context.window.get_entry_node() {
+            let entry_peer = &self[entry_node.peer];
+            // One node without a queue must not spread the requests over all the others again.
+            if entry_node.peer == index || entry_peer.outstanding_count == 0 {
+                core_context.window.record_network_state(sent_at, sample, interval);
+            } else if entry_peer.responded_at <= entry_node.selected_at {
+                // It may have failed. A slow disk elsewhere looks like a queue until its answer arrives.
+                core_context.window.release_entry_node(sample, interval);
+            }
         }
         // A handshake mostly waits for processors, and has its own limit. Only a very slow one shows a queue.
         if has_handshake && queueing_delay < HANDSHAKE_ROUND_TRIP_COUNT * (distance + 2 * TARGET_DELAY) {

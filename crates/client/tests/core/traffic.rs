@@ -431,6 +431,21 @@ fn keep_the_entry_node_after_a_timely_answer_that_reports_a_queue() {
     assert!(harness.requests.iter().map(|sent| sent.node).eq([2; 3]), "{:?}", harness.requests);
 }
 
+/// Node 1 waits for its disk, and node 2 has failed. The network has no queue.
+#[test]
+fn leave_a_silent_entry_node_once_another_node_answers_without_a_queue() {
+    let mut harness = Harness::new_large();
+    (1..=9).for_each(|shard_id| harness.submit(build_shard_read(shard_id)));
+    harness.answer_live_nodes();
+    harness.advance_time(10);
+    submit_immediate_reads(&mut harness, 1..=3, 30);
+    assert!(harness.requests.iter().map(|sent| sent.node).eq([1, 2, 2]), "{:?}", harness.requests);
+    harness.requests.truncate(1);
+    answer_latest_request(&mut harness, Response { service_time_ms: 90, ..Response::new(0, NOT_FOUND) });
+    submit_immediate_reads(&mut harness, 6..=7, 0);
+    assert!(harness.requests.iter().map(|sent| sent.node).eq(6..=7), "{:?}", harness.requests);
+}
+
 #[test]
 fn limit_the_connections_in_use_while_the_entry_node_refuses_relays() {
     let mut harness = start_surge();
