@@ -8,6 +8,7 @@
 |---|---|--:|
 | Before that fix, one run | None for 2 s, then rising to 47% | 15.4 s |
 | With it, two runs | At most 1% for 10 s | 21 s, and over 20 s |
+| With it, one run with the partition 1 s earlier | 49% in the eleventh second | Not measured |
 
 Nearly all failures are timeouts, and no answer was wrong. If the zone loses power instead, at least half of each second's operations succeed, and all shards are writable after 9 s.
 

@@ -68,7 +68,7 @@ def test_partition_during_surge_ends_within_ten_seconds(tmp_path):
     (tmp_path / "partition.toml").write_text(workload + '[[faults]]\nat_s = 13\naction = "partition"\nzone = 0\n')
     rows = run_workload(tmp_path / "partition", tmp_path / "output", "--duration-s", "24")["seconds"]
     # After a zone's power loss instead, nearly all 10,800 operations of this second succeed.
-    assert sum(row["succeeded"] for row in rows if row["second"] == 23) >= 5_400
+    assert sum(row["succeeded"] for row in rows if row["second"] == 23) >= 0.9 * 10_800
 
 
 def test_rebuild_from_capped_disks_fails_under_one_per_mille(tmp_path):
