@@ -471,7 +471,15 @@ fn recover_or_erase_child_of_split_that_survivor_missed() {
 /// Lets the third voter miss a split, and catch up with the parent while the child's other voters are unreachable.
 /// Returns the child's descriptor and that voter.
 fn catch_up_without_child(is_split_forgotten: bool) -> (Cluster, ShardDescriptor, NodeId) {
-    let (mut cluster, [leader, _, third]) = Cluster::start_with(0, force_snapshots);
+    let (cluster, [leader, _, third]) = Cluster::start_with(0, force_snapshots);
+    miss_split_and_catch_up(cluster, [leader, third], is_split_forgotten)
+}
+
+fn miss_split_and_catch_up(
+    mut cluster: Cluster,
+    [leader, third]: [NodeId; 2],
+    is_split_forgotten: bool,
+) -> (Cluster, ShardDescriptor, NodeId) {
     let added = cluster.add_node(leader);
     cluster.put_values_on_both_sides(1);
     // A restart applies only the entries whose commit a later one has logged.
@@ -557,6 +565,24 @@ fn keep_old_rows_through_unrelated_damage_and_transient_read_errors() {
         let stored_claims = RangeClaims::load(&*cluster[survivor].get_node().unwrap().engine).unwrap();
         assert!(stored_claims.has_old_rows(), "after damage to {span:?}");
     }
+}
+
+#[test]
+fn keep_old_rows_through_a_start_that_cannot_read_the_map() {
+    let (mut cluster, [leader, _, third]) = Cluster::start_with(0, force_snapshots);
+    let added = cluster.add_node(third);
+    cluster.reconfigure_shard(SHARD, ShardChange::StartMove(ReplicaMove { from: third, to: added }));
+    cluster.run_for(3 * SECOND);
+    cluster.publish_descriptor(SHARD);
+    let (mut cluster, ..) = miss_split_and_catch_up(cluster, [leader, added], true);
+    assert!(cluster.has_record(added, UPPER_KEY));
+    let path = cluster[added].settings.data_directory.join("map");
+    cluster.discard_map_changes();
+    cluster[added].cycle_power();
+    cluster[added].disk.fs.set_unreadable_file(Some(&path));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster[added].get_node().unwrap().map.get_map().version, 1);
+    assert!(cluster.has_record(added, UPPER_KEY), "node {added} has erased its old rows");
 }
 
 #[test]

@@ -82,8 +82,9 @@ impl ReplicaContext {
         for (range, _) in &old_rows.0 {
             for shard in &self.map.shards[self.map.find_shard_index(&range.start)..] {
                 let Some(part) = shard.range.intersect(range) else { break };
-                // The nodes of a shard of generation 0 are unknown.
-                let is_needed = has_space && (shard.generation == 0 || shard.has_replica_on(self.node_id));
+                // The nodes of a shard of generation 0 are unknown. Generation 1 is the bootstrap's, which precedes the
+                // split that left these rows. A start that cannot read its map has only such descriptors.
+                let is_needed = has_space && (shard.generation <= 1 || shard.has_replica_on(self.node_id));
                 unneeded_ranges.extend((!is_needed).then_some(part));
             }
         }

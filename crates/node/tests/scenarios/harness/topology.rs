@@ -109,6 +109,11 @@ impl Cluster {
         self.run_step();
     }
 
+    /// A node whose map lacks the changes so far no longer receives them.
+    pub fn discard_map_changes(&mut self) {
+        self.map_delta = MapDelta::default();
+    }
+
     pub(super) fn publish_split(&mut self, descriptor: &ShardDescriptor) {
         let map = self.get_map();
         let known = &map.shards[map.find_shard_index(&descriptor.range.start)];
