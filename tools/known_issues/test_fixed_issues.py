@@ -4,7 +4,7 @@ import os
 from collections import Counter
 
 import pytest
-from test_known_issues import run_workload
+from test_known_issues import check_script, run_workload
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root")
 
@@ -21,3 +21,7 @@ def test_proxies_keep_serving_on_a_congested_network(tmp_path):
     rows = run_workload("congestion", tmp_path, *options)["seconds"]
     # The network carries over 2,000 operations/s, and 8,100 are offered from second 10 on.
     assert sum(row["succeeded"] for row in rows if row["second"] >= 20) >= 5 * 500
+
+
+def test_accept_puts_during_row_repair_on_half_full_disk():
+    check_script("storage/row_repair_fills_disk")

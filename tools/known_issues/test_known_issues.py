@@ -43,13 +43,17 @@ def run_workload(name, output_directory, *extra_options):
     return json.loads((output_directory / "report.json").read_text())
 
 
-@pytest.mark.parametrize("name", SCRIPT_NAMES)
-def test_script(name):
+def check_script(name):
     namespaces = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
     exit_status = run_with_timeout([*namespaces, sys.executable, Path(__file__).parent / f"{name}.py"])
     if exit_status == 2:
         pytest.skip("the script's setup failed")
     assert exit_status == 0
+
+
+@pytest.mark.parametrize("name", SCRIPT_NAMES)
+def test_script(name):
+    check_script(name)
 
 
 def test_congestion_fails_under_one_percent(tmp_path):
