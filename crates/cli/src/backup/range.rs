@@ -106,4 +106,15 @@ mod tests {
         assert!(!is_recreated(7, compute_export_floor(7, 1, 2)));
         assert!(!is_recreated(8, 1000), "the line is not from an export");
     }
+
+    /// An export has no bucket ID, so a successor with a high floor looks like a bucket that an import has restored.
+    #[test]
+    #[should_panic(expected = "the successor counts as the exported bucket")]
+    fn known_issue_restore_range_into_successor_with_high_floor() {
+        let exported_floor = compute_export_floor(7, 0, 0);
+        assert!(
+            is_recreated(exported_floor + 1, exported_floor),
+            "the successor counts as the exported bucket"
+        );
+    }
 }
