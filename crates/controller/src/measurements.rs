@@ -240,15 +240,14 @@ impl Measurements {
         let NodeReport { worker_count, core_speed, disk_total_bytes, disk_available_bytes, .. } =
             node.map(|node| node.report).unwrap_or_default();
         let disk = DiskSpace { total_bytes: disk_total_bytes, available_bytes: disk_available_bytes };
-        // The planner no longer reserves the space of these copies, and the node's report may predate them.
         let copy_sizes = node.into_iter().flat_map(|node| node.recent_copy_bytes);
-        let disk = copy_sizes.fold(disk, DiskSpace::deduct_copies);
         NodeState {
             mode,
             health: self.get_health(now, node_id),
             core_count: worker_count,
             core_speed,
             disk: (disk_total_bytes > 0).then_some(disk),
+            recent_copy_bytes: copy_sizes.fold(0, u64::saturating_add),
             is_overloaded: node.is_some_and(|node| now < node.overloaded_until),
         }
     }
@@ -316,21 +315,23 @@ mod tests {
         let moved = ShardDescriptor { nodes: vec![target], ..empty.clone() };
         // A cancelled move takes no space, and no copy is deducted from the reserve of writes, which is 100.
         for (before, after, size_bytes, expected_bytes) in [
-            (&copied, &copied, 150, 150),
-            (&moving, &moved, 150, 150),
-            (&moving, &empty, 150, 300),
-            (&copied, &copied, 250, 100),
+            (&copied, &copied, 150, 50),
+            (&moving, &moved, 150, 50),
+            (&moving, &empty, 150, 200),
+            (&copied, &copied, 250, 0),
         ] {
             let mut measurements = Measurements::default();
             let mut record_report = |report: &LoadReport| {
                 measurements.record_report(now, Duration::ZERO, report);
-                measurements.get_node_state(now, target, NodeMode::Active).disk.unwrap().available_bytes
+                let state = measurements.get_node_state(now, target, NodeMode::Active);
+                assert_eq!(state.disk.unwrap().available_bytes, 300);
+                state.compute_spare_bytes()
             };
             record_report(&target_report);
-            assert_eq!(record_report(&build_leader_report(before, size_bytes, false)), 300);
+            assert_eq!(record_report(&build_leader_report(before, size_bytes, false)), 200);
             let completion = build_leader_report(after, size_bytes, after.extra_copy.is_some());
             let reports = [&completion, &completion, &target_report, &target_report, &target_report];
-            assert_eq!(reports.map(record_report), [[expected_bytes; 4].as_slice(), &[300]].concat()[..]);
+            assert_eq!(reports.map(record_report), [[expected_bytes; 4].as_slice(), &[200]].concat()[..]);
         }
     }
 }

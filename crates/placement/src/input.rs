@@ -27,8 +27,17 @@ pub struct NodeState {
     /// In a unit that all nodes share. 0 if unknown.
     pub core_speed: u32,
     pub disk: Option<DiskSpace>,
+    /// The size of the completed copies that `disk` may predate. It may also include them, so they only limit new copies.
+    pub recent_copy_bytes: u64,
     /// Whether the node rejects requests for lack of capacity, so that its shards' rates understate demand.
     pub is_overloaded: bool,
+}
+
+impl NodeState {
+    /// Returns the space that further copies may take, which is unlimited if `disk` is unknown.
+    pub fn compute_spare_bytes(&self) -> u64 {
+        self.disk.map_or(u64::MAX, |disk| disk.compute_spare_bytes().saturating_sub(self.recent_copy_bytes))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,14 +69,6 @@ impl DiskSpace {
     /// Returns the space that copies may take.
     pub(crate) fn compute_spare_bytes(self) -> u64 {
         self.available_bytes.saturating_sub(self.compute_write_reserve())
-    }
-
-    /// Deducts `size_bytes` from the space that copies may take. They may be counted already, so they make no disk low.
-    pub fn deduct_copies(self, size_bytes: u64) -> DiskSpace {
-        DiskSpace {
-            available_bytes: self.available_bytes - size_bytes.min(self.compute_spare_bytes()),
-            ..self
-        }
     }
 
     /// Whether writes have used half of their reserve, so that copies must give their space back.

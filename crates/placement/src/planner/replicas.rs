@@ -10,7 +10,7 @@ use super::peers::Peers;
 use super::plan::Plan;
 use super::repair::is_low_on_space;
 use super::{compute_penalty, divide_or_zero};
-use crate::{DiskSpace, ZONE_COUNT};
+use crate::ZONE_COUNT;
 
 /// Indexed by `COUNT`, `WORK` and `BYTES`.
 type Amounts = [f64; 3];
@@ -84,11 +84,7 @@ impl<'a> Replicas<'a> {
             amounts: vec![Amounts::default(); node_count],
             scales: vec![Amounts::default(); node_count],
             inactive_byte_scales: vec![None; node_count],
-            spare_bytes: cluster
-                .nodes
-                .iter()
-                .map(|node| node.state.disk.map_or(u64::MAX, DiskSpace::compute_spare_bytes))
-                .collect(),
+            spare_bytes: cluster.nodes.iter().map(|node| node.state.compute_spare_bytes()).collect(),
             has_waiting_voter: Default::default(),
             max_counts_per_core: std::array::from_fn(|zone| {
                 let cores: f64 = cluster.zones[zone].iter().map(|&node| cluster.nodes[node].cores).sum();

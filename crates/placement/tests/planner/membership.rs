@@ -105,6 +105,18 @@ fn stop_moving_replicas_near_the_disk_use_from_which_bytes_are_balanced() {
 }
 
 #[test]
+fn undo_no_move_while_its_copy_counts_against_the_free_space_of_its_target() {
+    for small_gib in 60..=80 {
+        let mut model = Model::new([2; 3], 16, 3);
+        model.copy_report_rounds = 3;
+        model.shards[1..].iter_mut().for_each(|shard| shard.size_bytes = GIB);
+        model.disk_bytes = model.list_active_nodes().into_iter().map(|id| (id, 1000 * GIB)).collect();
+        model.disk_bytes.insert(NodeId(1), small_gib * GIB);
+        model.run_until_still(200);
+    }
+}
+
+#[test]
 fn name_what_blocks_a_node() {
     let check_blocker = |mode, update_model: fn(&mut Model), expected_cause: Option<BlockerCause>| {
         let mut model = Model::new([2, 1, 1], 4, 4);

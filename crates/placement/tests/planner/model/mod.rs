@@ -42,6 +42,10 @@ pub struct Model {
     pub noise: f64,
     pub max_copy_rounds: u64,
     pub disk_bytes: BTreeMap<NodeId, u64>,
+    /// The rounds for which a completed move still counts against its target.
+    pub copy_report_rounds: u64,
+    /// The round, target and size of each completed move.
+    completed_moves: Vec<(u64, NodeId, u64)>,
     pub round: u64,
     /// The changes that took effect.
     pub change_counts: BTreeMap<ChangeReason, usize>,
@@ -58,6 +62,7 @@ const LIVE_NODE: NodeState = NodeState {
     core_count: 1,
     core_speed: 1000,
     disk: None,
+    recent_copy_bytes: 0,
     is_overloaded: false,
 };
 
@@ -81,6 +86,8 @@ impl Model {
             noise: 0.02,
             max_copy_rounds: 3,
             disk_bytes: BTreeMap::new(),
+            copy_report_rounds: 0,
+            completed_moves: Vec::new(),
             round: 0,
             change_counts: BTreeMap::new(),
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -204,9 +211,12 @@ impl Model {
                 self.input.loads.insert(shard_id, load);
             }
         }
+        self.completed_moves.retain(|&(round, ..)| self.round < round + self.copy_report_rounds);
         for (node_id, total_bytes) in self.disk_bytes.clone() {
             let available_bytes =
                 total_bytes.checked_sub(self.sum_bytes(node_id)).expect("the disk overflowed");
+            let moves = self.completed_moves.iter().filter(|&&(_, target, _)| target == node_id);
+            self.get_node(node_id).recent_copy_bytes = moves.map(|&(.., size_bytes)| size_bytes).sum();
             self.get_node(node_id).disk = Some(DiskSpace { total_bytes, available_bytes });
         }
     }
@@ -264,6 +274,7 @@ impl Model {
                 && self.is_live(to)
                 && self.has_quorum(descriptor)
             {
+                self.completed_moves.push((self.round, to, self.shards[shard_id.0 as usize].size_bytes));
                 let descriptor = self.update_descriptor(shard_id);
                 descriptor.pending_move = None;
                 descriptor.extra_copy.take_if(|id| *id == to);
