@@ -103,12 +103,14 @@ impl ObjectMachine {
     }
 
     /// A recovered shard serves no read during a deletion. The attempt may have found the shard empty before the recovery
-    /// lost the delete of a record, and can still be decided on that result.
+    /// lost the delete of a record, and can still be decided on that result. That applies only once the shard is
+    /// reconciled, because nothing else removes a fence whose end the recovery has lost.
     pub(crate) fn find_read_rejection(&self, bucket_id: BucketId) -> Option<Rejection> {
         if self.is_deletion_applied(bucket_id) {
             return Some(Rejection::BucketDeleted);
         }
-        (self.descriptor.get_era() > 0 && self.buckets.get_status(bucket_id).value.state != BucketState::Open)
+        (self.buckets.reconciled.value.shard_era > 0
+            && self.buckets.get_status(bucket_id).value.state != BucketState::Open)
             .then_some(Rejection::BucketFenced)
     }
 

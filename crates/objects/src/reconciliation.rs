@@ -28,7 +28,7 @@ const MAX_SKIPPED_COUNTER: u64 = MAX_IMPORTED_COUNTER - (1 << 42);
 /// The latest reconciliation that a shard has accepted.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct ReconciledState {
-    shard_era: u64,
+    pub shard_era: u64,
     pub catalog: CatalogSummary,
     /// What the counter lacked of [`ASSUMED_VERSIONS_PER_MS`]. Never decreases.
     age_offset: u64,

@@ -274,6 +274,17 @@ fn reject_reads_of_reappeared_record_until_deletion_is_decided() {
     }
 }
 
+/// The recovery has lost the end of an aborted deletion, and no reconciliation repeats it.
+#[test]
+fn serve_reads_behind_stale_fence_before_version_6() {
+    let mut shard = Shard::new();
+    shard.cluster_version = VERSION_6 - 1;
+    shard.put_object("key", &[]);
+    shard.execute_request(build_state_change(1, Fenced)).unwrap();
+    recover_shard(&mut shard);
+    shard.execute_request(build_get("key")).unwrap();
+}
+
 #[test]
 fn assign_revisions_above_import_that_replaced_relocated_record_after_recovery() {
     let mut shard = Shard::new();
