@@ -319,7 +319,9 @@ impl Suspensions {
             let silence = self.heard_at.get(&peer_id).map_or(Duration::ZERO, |&time| now - time);
             let silence = if self.departing_peers.contains_key(&peer_id) { Duration::MAX } else { silence };
             // A decommissioned arbiter may still run. It is needless only if the link has no peer to resume with.
-            let is_removed = |id| map.find_node(id).is_none() && view.find_peer(id).is_none();
+            // Version 1 is the bootstrap's map, which lacks every added node. A start uses it if it cannot read its own.
+            let is_removed =
+                |id| map.version > 1 && map.find_node(id).is_none() && view.find_peer(id).is_none();
             link.update_phase(now, silence, registry, |id| {
                 self.waived_nodes.contains(&id) || is_removed(id) && is_removed(peer_id)
             });
@@ -456,6 +458,21 @@ mod tests {
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
             suspensions.update_links(now, &view, &ClusterMap::default(), VERSION_6);
             assert_eq!(suspensions.links[0].phase, expected, "time_s={time_s}");
+        }
+    }
+
+    /// The bootstrap's map, of version 1, lacks the peer and the arbiter because they were added later.
+    #[test]
+    fn skip_revocation_only_if_a_map_after_the_bootstrap_lacks_peer_and_arbiter() {
+        let key = SuspensionKey { node_id: NodeId(2), peer_id: NodeId(4), id: 1 };
+        let local = vec![Suspension { key, arbiters: vec![NodeId(5)] }];
+        let stored = StoredSuspensions { local, ..StoredSuspensions::default() };
+        let mut suspensions = Suspensions::new(key.node_id, 1, 1, stored);
+        for (time_s, version) in [(0, 1), (60, 1), (61, 2)] {
+            let now = MonotonicTime::default() + Duration::from_secs(time_s);
+            let map = ClusterMap { version, ..ClusterMap::default() };
+            suspensions.update_links(now, &LivenessView::default(), &map, VERSION_6);
+            assert_eq!(suspensions.links.is_empty(), version > 1, "time_s={time_s}");
         }
     }
 
