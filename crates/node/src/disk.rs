@@ -301,16 +301,17 @@ impl Disk {
         if self.list_removable_directories()?.is_empty() {
             return self.store_marker(ABANDONMENT_MAP_FILE_NAME, false).map(|()| None);
         }
+        let initial_cluster = self.identity.initial_cluster.as_ref().expect("the node has joined");
         match self.read_file(ABANDONMENT_MAP_FILE_NAME) {
             Ok(stored_map) => Ok(Some(stored_map)),
             Err(StorageError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
-                let (map, _) =
-                    self.read_map(self.identity.initial_cluster.as_ref().expect("the node has joined"))?;
+                let (map, _) = self.read_map(initial_cluster)?;
                 self.write_file(ABANDONMENT_MAP_FILE_NAME, &map).map(|()| Some(map))
             }
             Err(error) => {
                 tracing::error!(%error, "cannot read {ABANDONMENT_MAP_FILE_NAME}");
-                self.retain_abandoned_directories().map(|()| None)
+                // Every recovery is later than the bootstrap, so this map retains the data whenever the stored one would.
+                Ok(Some(initial_cluster.map.clone()))
             }
         }
     }
@@ -357,6 +358,21 @@ mod tests {
             Disk::abandon_unreadable(fs.clone(), directory, NodeId(1), [2; 2]).unwrap();
             assert_eq!(open_disk(3).unwrap().get_disk_id(), DiskId(expected_id));
         }
+    }
+
+    #[test]
+    fn retain_no_abandoned_data_for_a_read_error_of_its_map() {
+        let (fs, directory) = (Arc::new(MemoryFileSystem::new(0)), Path::new("/data"));
+        let mut disk = Disk::open(fs.clone(), directory.into(), NodeId(1), [1, 2]).unwrap();
+        let [initial_map, later_map] = [1, 2].map(|version| ClusterMap { version, ..ClusterMap::default() });
+        let initial_cluster = InitialCluster { map: initial_map.clone(), disk_ids: BTreeMap::new() };
+        disk.identity.initial_cluster = Some(Arc::new(initial_cluster));
+        fs.create_directory(&directory.join(format_directory_name(DiskId(3)))).unwrap();
+        disk.write_file(ABANDONMENT_MAP_FILE_NAME, &later_map).unwrap();
+        fs.set_unreadable_file(Some(&directory.join(ABANDONMENT_MAP_FILE_NAME)));
+        assert_eq!(disk.load_abandonment_map().unwrap(), Some(initial_map));
+        fs.set_unreadable_file(None);
+        assert_eq!(disk.load_abandonment_map().unwrap(), Some(later_map));
     }
 
     #[test]
