@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use zonemeta_protocol::NodeId;
+use zonemeta_node::can_rebuild_node;
+use zonemeta_protocol::{ClusterStatus, NodeId, NodeStatus, ShardId, ShardStatus};
 use zonemeta_replication::row_keys;
 use zonemeta_storage::memory::{EngineFailure, EngineFaults};
 use zonemeta_storage::{BLOCK_BYTES, FileSystem};
@@ -315,4 +316,41 @@ fn keep_leadership_after_replica_migrates_as_its_repair_ends() {
     cluster.wait_until("leadership has returned", |cluster| cluster.find_leader(SHARD) == Some(damaged));
     assert_eq!(cluster.sum_statistic(&[damaged], |statistics| statistics.migration_count), 1);
     cluster.assert_throughout(5 * SECOND, "the leader stays", |c| c.find_leader(SHARD) == Some(damaged));
+}
+
+/// The third node has the only intact copy of the rows, and would abandon it after 5 s of read errors at its start.
+#[test]
+#[should_panic(expected = "two damaged voters count as sources")]
+fn known_issue_abandon_unreadable_disk_beside_two_damaged_voters() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.put_values(SHARD, 10, 1);
+    cluster.run_for(SECOND);
+    cluster[third].power_off();
+    let span = row_keys::iter_position_spans(&cluster.read_descriptor(SHARD).range).next().unwrap();
+    for node_id in [leader, successor] {
+        cluster[node_id].disk.engines.borrow().values().for_each(|engine| engine.damage_span(span.clone()));
+    }
+    cluster.run_for(5 * SECOND);
+    let build_shard_status = |id| {
+        let replica = cluster.find_replica(cluster.find_leader(id).unwrap_or(leader), id).unwrap();
+        ShardStatus {
+            id,
+            leader: cluster.find_leader(id),
+            successor: None,
+            voters: replica.voters,
+            learners: replica.learners,
+            standbys: replica.standbys,
+            awaited_nodes: replica.awaited_nodes,
+            repair_bytes: replica.repair_bytes,
+            repair_time_s: replica.repair_time_s,
+        }
+    };
+    let build_node_status =
+        |id| NodeStatus { id, zone: String::new(), address: String::new(), is_live: id != third };
+    let status = ClusterStatus {
+        nodes: NODE_IDS.map(build_node_status).into(),
+        controller: build_shard_status(ShardId::CONTROLLER),
+        shards: vec![build_shard_status(SHARD)],
+    };
+    assert!(!can_rebuild_node(&status, third), "two damaged voters count as sources");
 }

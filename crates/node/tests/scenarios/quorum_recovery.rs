@@ -9,6 +9,7 @@ use zonemeta_protocol::{
 use zonemeta_replication::{RangeClaims, row_keys};
 
 use crate::harness::*;
+use crate::moves::move_to_new_node;
 
 fn inspect_node(cluster: &mut Cluster, node_id: NodeId, shard_id: ShardId) -> NodeInspection {
     match cluster.call_worker(node_id, RequestBody::InspectReplica { shard_id }) {
@@ -583,6 +584,29 @@ fn keep_old_rows_through_a_start_that_cannot_read_the_map() {
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster[added].get_node().unwrap().map.get_map().version, 1);
     assert!(cluster.has_record(added, UPPER_KEY), "node {added} has erased its old rows");
+}
+
+/// The node learns that it has left the parent before any map tells it of the split.
+#[test]
+#[should_panic(expected = "the voter has erased the child's rows")]
+fn known_issue_erase_rows_of_child_with_parent_while_the_map_lacks_the_split() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster.put_values_on_both_sides(1);
+    // A restart applies only the entries whose commit a later one has logged.
+    cluster.put_value(SHARD, LOWER_KEY, 2);
+    cluster.run_for(SECOND);
+    assert!(cluster.has_record(third, UPPER_KEY));
+    cluster[third].power_off();
+    cluster.split_shard();
+    move_to_new_node(&mut cluster, SHARD, third);
+    assert!(cluster.read_descriptor(CHILD).nodes.contains(&third));
+    cluster.network.isolate_replica(CHILD, third);
+    cluster.discard_map_changes();
+    cluster[third].power_on();
+    cluster.wait_until("the parent is removed", |cluster| {
+        cluster[third].get_node().is_some() && cluster.find_replica(third, SHARD).is_none()
+    });
+    assert!(cluster.has_record(third, UPPER_KEY), "the voter has erased the child's rows");
 }
 
 #[test]
