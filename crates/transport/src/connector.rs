@@ -21,7 +21,7 @@ const DEMOTION_TIME: Duration = Duration::from_secs(30);
 static UNCONFIRMED_ATTEMPTS: Mutex<BTreeMap<SocketAddr, Instant>> = Mutex::new(BTreeMap::new());
 
 /// Returns the first TCP connection to any of `addresses`, or the last error. Until the caller calls
-/// [`record_handshake`], later calls prefer the other addresses, because the kernel also accepts for a hung process.
+/// `record_handshake`, later calls prefer the other addresses, because the kernel also accepts for a hung process.
 pub async fn connect_addresses(mut addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
     if let [address] = addresses[..] {
         return TcpStream::connect(address).await;
