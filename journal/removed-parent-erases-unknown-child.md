@@ -1,11 +1,26 @@
-# Open: a removed parent erases the rows of a child that its node does not know
+# A removed parent erased the rows of a child that its node did not know
 
-This is a limit of [old rows](catch-up-erases-last-copy-of-child.md). An independent model-run review showed it in a scenario, and not on real processes.
+**Found by** an independent model-run review of [old rows](catch-up-erases-last-copy-of-child.md), in a scenario and not on real processes.
 
-- **Symptom.** A node is down during a split, and the parent then moves away from it. If it learns of the removal before any map with the split, it erases the
-  child's rows too, although it is the child's voter. If both other voters are lost before they have sent a snapshot, `admin recover` finds no survivor.
-- **Cause.** Only the node's map bounds the erased range. An unreadable `map` file is not needed, because the stored one lacks the split too.
-- **Considered, not implemented.** Keeping everything while the map is the bootstrap's misses the stored map. Postponing the removal until the map shows it makes the child's
-  snapshot wait for the controller, because the parent claims the range. Keeping the whole range as old rows if the announcement names a missed split may
-  work, but lets a recovery of the parent use a removed replica's rows, which was not analyzed.
-- **Test.** `known_issue_erase_rows_of_child_with_parent_while_the_map_lacks_the_split`.
+**Symptom.** A node was down during a split, and the parent then moved away from it. If it learned of the removal before any map with the split, it erased the
+child's rows too, although it was the child's voter. If both other voters were lost before they had sent a snapshot, `admin recover` found no survivor.
+
+**Cause.** Only the node's map bounded the erased range, and a map can be older than the proof of a removal.
+
+**Fix.** The announcement carries the end of its sender's range. The node erases the rows below it, and keeps the others as old rows.
+
+**Elsewhere.** A scenario showed each of these.
+
+- A recovery that the fence reports can supersede the parent before the map has the split. The recovered descriptor now bounds the erasure.
+- A map from before the node's addition made it erase old rows, because only the bootstrap's map counted as too old. Each range now stores its replica's
+  generation, and only a later descriptor releases it.
+
+**Rejected.** Postponing the removal until the map shows it makes the child's snapshot wait for the controller, because the parent claims the range. Keeping the whole range
+needs no new message, but frees none of the parent's space until the map arrives.
+
+**Cost.** Cluster version 6: one message, and one number in each range of old rows. The list of old rows has a new layout; no release has stored it.
+
+**Limits.** Below cluster version 6 there are no old rows, and a disk that fills up still erases them.
+
+**Tests.** `recover_child_from_voter_that_left_the_parent_while_its_map_lacked_the_split`, `keep_old_rows_until_the_map_is_later_than_their_replica` and
+`keep_rows_of_child_when_a_recovery_supersedes_the_parent_and_the_map_lacks_the_split`.

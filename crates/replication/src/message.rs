@@ -23,7 +23,15 @@ pub struct ShardMessage {
 impl ShardMessage {
     /// Whether the message proves that its receiver has left the shard.
     pub fn is_removal(&self) -> bool {
-        matches!(self.body, Body::Removed { .. })
+        matches!(self.body, Body::Removed { .. } | Body::RemovedWithRange { .. })
+    }
+
+    /// Returns where the shard ends according to a removal.
+    pub fn find_removed_range_end(&self) -> Option<&Position> {
+        match &self.body {
+            Body::RemovedWithRange { range_end, .. } => Some(range_end),
+            _ => None,
+        }
     }
 
     pub fn is_vote_request(&self) -> bool {
@@ -130,6 +138,11 @@ pub(crate) enum Body {
     /// The sender has read all those rows from its device since the request, and has found no damage.
     ScrubResponse {
         scrub_id: u64,
+    },
+    /// `Removed`, with the end of the sender's range. The receiver's rows beyond it belong to children. Since version 6.
+    RemovedWithRange {
+        split_entries: Vec<EntryId>,
+        range_end: Position,
     },
 }
 

@@ -13,7 +13,7 @@ use std::sync::{Mutex, MutexGuard};
 use zonemeta_protocol::{Position, PositionRange, ShardId};
 use zonemeta_storage::{Engine, KeySpan, StorageResult};
 
-pub(crate) use self::old_rows::OldRows;
+pub(crate) use self::old_rows::{OldRows, RowOrigin};
 use crate::replica_rows::load_replicas;
 use crate::rollback::ReplicaKey;
 

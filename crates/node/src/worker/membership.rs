@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use zonemeta_protocol::{NodeId, ReplicaInspection, ShardId, StandbyInspection};
+use zonemeta_protocol::{NodeId, Position, ReplicaInspection, ShardId, StandbyInspection};
 use zonemeta_replication::Replica;
 use zonemeta_storage::StorageResult;
 
@@ -61,10 +61,15 @@ impl Worker {
         self.shards.remove(&shard_id)
     }
 
-    pub(super) fn remove_shard(&mut self, shard_id: ShardId) -> StorageResult<()> {
+    /// See [`Replica::erase_rows`] for `range_end`.
+    pub(super) fn remove_shard(
+        &mut self,
+        shard_id: ShardId,
+        range_end: Option<&Position>,
+    ) -> StorageResult<()> {
         let Some(shard) = self.take_shard(shard_id) else { return Ok(()) };
         self.start_rebuild_unless_moved(shard.replica.get_descriptor());
-        shard.replica.erase_rows(&mut self.context)?;
+        shard.replica.erase_rows(&mut self.context, range_end)?;
         shard.close(&mut self.effect_buffer);
         Ok(())
     }

@@ -96,7 +96,12 @@ impl Worker {
             if message.is_removal() {
                 let is_accepted =
                     self.update_shard(shard_id, |shard, _, _| shard.replica.accept_removal(&message));
-                return if is_accepted == Some(true) { self.remove_shard(shard_id) } else { Ok(()) };
+                let range_end = message.find_removed_range_end();
+                return if is_accepted == Some(true) {
+                    self.remove_shard(shard_id, range_end)
+                } else {
+                    Ok(())
+                };
             }
             self.messaged_shards.push(shard_id);
             self.update_shard(shard_id, |shard, context, _| {

@@ -241,11 +241,11 @@ impl Worker {
                 self.send_fence_query(to, fence.check.as_ref().map_or(0, |check| check.id));
             }
         }
-        let mut superseded_ids = Vec::new();
+        let mut superseded_shards = Vec::new();
         for local in self.shards.values().map(|shard| shard.replica.get_descriptor()) {
             let recovery = fence.find_recovery(&self.context.map, local.id, &local.range.start);
-            if recovery.is_some_and(|recovery| recovery.get_era() > local.get_era()) {
-                superseded_ids.push(local.id);
+            if let Some(recovery) = recovery.filter(|recovery| recovery.get_era() > local.get_era()) {
+                superseded_shards.push((local.id, recovery.range.end.clone()));
             } else if local.get_era() > 0 {
                 fence.record_recovery(local);
             }
@@ -270,9 +270,9 @@ impl Worker {
         if self.index == 0 {
             self.context.erase_unneeded_old_rows()?;
         }
-        for shard_id in superseded_ids {
+        for (shard_id, range_end) in superseded_shards {
             tracing::warn!(shard_id = shard_id.0, "erasing a replica that a recovery has superseded");
-            self.remove_shard(shard_id)?;
+            self.remove_shard(shard_id, Some(&range_end))?;
         }
         Ok(())
     }

@@ -509,23 +509,28 @@ fn miss_split_and_catch_up(
 fn recover_child_from_voter_that_caught_up_with_its_parent_only() {
     for is_split_forgotten in [false, true] {
         let (mut cluster, descriptor, survivor) = catch_up_without_child(is_split_forgotten);
-        let lost_version = put_version(&mut cluster, CHILD, "zz");
-        cluster[survivor].cycle_power();
-        let mut other_voters = Vec::new();
-        for node_id in descriptor.nodes.iter().copied().filter(|&node_id| node_id != survivor) {
-            cluster.network.isolate_replica(CHILD, node_id);
-            cluster.run_for(2 * SECOND);
-            cluster[node_id].wipe_disk();
-            cluster.run_for(3 * SECOND);
-            other_voters.push((node_id, Some(inspect_node(&mut cluster, node_id, CHILD).disk_id)));
-        }
-        cluster.network.remove_all_rules();
-        let order = Box::new(OldRowsOrder { descriptor, other_voters: Some(other_voters), is_empty: false });
-        let reply = cluster.call_worker(survivor, RequestBody::RecoverOldRows(order));
-        assert_eq!(reply, Ok(Reply::RecoveryStarted));
-        assert!(put_version(&mut cluster, CHILD, "zz") > lost_version);
-        cluster.assert_shard_recovery(CHILD);
+        recover_child_from_old_rows(&mut cluster, descriptor, survivor);
     }
+}
+
+/// Wipes the other voters first.
+fn recover_child_from_old_rows(cluster: &mut Cluster, descriptor: ShardDescriptor, survivor: NodeId) {
+    let lost_version = put_version(cluster, CHILD, "zz");
+    cluster[survivor].cycle_power();
+    let mut other_voters = Vec::new();
+    for node_id in descriptor.nodes.iter().copied().filter(|&node_id| node_id != survivor) {
+        cluster.network.isolate_replica(CHILD, node_id);
+        cluster.run_for(2 * SECOND);
+        cluster[node_id].wipe_disk();
+        cluster.run_for(3 * SECOND);
+        other_voters.push((node_id, Some(inspect_node(cluster, node_id, CHILD).disk_id)));
+    }
+    cluster.network.remove_all_rules();
+    let order = Box::new(OldRowsOrder { descriptor, other_voters: Some(other_voters), is_empty: false });
+    let reply = cluster.call_worker(survivor, RequestBody::RecoverOldRows(order));
+    assert_eq!(reply, Ok(Reply::RecoveryStarted));
+    assert!(put_version(cluster, CHILD, "zz") > lost_version);
+    cluster.assert_shard_recovery(CHILD);
 }
 
 #[test]
@@ -586,27 +591,67 @@ fn keep_old_rows_through_a_start_that_cannot_read_the_map() {
     assert!(cluster.has_record(added, UPPER_KEY), "node {added} has erased its old rows");
 }
 
-/// The node learns that it has left the parent before any map tells it of the split.
-#[test]
-#[should_panic(expected = "the voter has erased the child's rows")]
-fn known_issue_erase_rows_of_child_with_parent_while_the_map_lacks_the_split() {
-    let (mut cluster, [.., third]) = Cluster::start();
+/// Splits [`SHARD`] while `voter` is down, and cuts `voter` off from the child.
+fn split_without_voter(cluster: &mut Cluster, voter: NodeId) -> ShardDescriptor {
     cluster.put_values_on_both_sides(1);
     // A restart applies only the entries whose commit a later one has logged.
     cluster.put_value(SHARD, LOWER_KEY, 2);
     cluster.run_for(SECOND);
-    assert!(cluster.has_record(third, UPPER_KEY));
-    cluster[third].power_off();
+    assert!(cluster.has_record(voter, UPPER_KEY));
+    cluster[voter].power_off();
     cluster.split_shard();
-    move_to_new_node(&mut cluster, SHARD, third);
-    assert!(cluster.read_descriptor(CHILD).nodes.contains(&third));
-    cluster.network.isolate_replica(CHILD, third);
+    cluster.network.isolate_replica(CHILD, voter);
+    cluster.read_descriptor(CHILD)
+}
+
+/// `voter` learns that it has left the parent before any map tells it of the split.
+#[track_caller]
+fn remove_parent_with_stale_map(cluster: &mut Cluster, voter: NodeId) {
     cluster.discard_map_changes();
-    cluster[third].power_on();
+    cluster[voter].power_on();
     cluster.wait_until("the parent is removed", |cluster| {
-        cluster[third].get_node().is_some() && cluster.find_replica(third, SHARD).is_none()
+        cluster[voter].get_node().is_some() && cluster.find_replica(voter, SHARD).is_none()
     });
-    assert!(cluster.has_record(third, UPPER_KEY), "the voter has erased the child's rows");
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.has_record(voter, UPPER_KEY), "the voter has erased the child's rows");
+    assert!(!cluster.has_record(voter, LOWER_KEY), "the voter has kept the parent's rows");
+}
+
+#[test]
+fn recover_child_from_voter_that_left_the_parent_while_its_map_lacked_the_split() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    let child = split_without_voter(&mut cluster, third);
+    move_to_new_node(&mut cluster, SHARD, third);
+    remove_parent_with_stale_map(&mut cluster, third);
+    recover_child_from_old_rows(&mut cluster, child, third);
+}
+
+#[test]
+fn keep_old_rows_until_the_map_is_later_than_their_replica() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.reconfigure_shard(SHARD, ShardChange::SetPreference(vec![leader, third, successor]));
+    cluster.publish_descriptor(SHARD);
+    // No map lists this voter.
+    let voter = move_to_new_node(&mut cluster, SHARD, third);
+    split_without_voter(&mut cluster, voter);
+    move_to_new_node(&mut cluster, SHARD, voter);
+    remove_parent_with_stale_map(&mut cluster, voter);
+    move_to_new_node(&mut cluster, CHILD, voter);
+    cluster.publish_descriptor(CHILD);
+    cluster.wait_until("the rows are erased", |cluster| !cluster.has_record(voter, UPPER_KEY));
+}
+
+#[test]
+fn keep_rows_of_child_when_a_recovery_supersedes_the_parent_and_the_map_lacks_the_split() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    let added = cluster.add_node(third);
+    split_without_voter(&mut cluster, third);
+    cluster[successor].wipe_disk();
+    recover_shard(&mut cluster, SHARD, [leader, successor, added]);
+    cluster.run_for(3 * SECOND);
+    // Only the fence reports the recovery.
+    cluster.network.hold_messages(SHARD, Kind::Removed);
+    remove_parent_with_stale_map(&mut cluster, third);
 }
 
 #[test]

@@ -11,9 +11,17 @@ use zonemeta_storage::{KeySpan, StorageResult, WriteBatchBuilder};
 
 use crate::{ReplicaContext, row_keys};
 
-/// Disjoint ranges, each with the machine state of the replica that had it.
+/// The state of the replica that had a range of old rows.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RowOrigin {
+    /// That of its last descriptor with the range. Every later shard in the range has a higher one.
+    pub generation: u64,
+    pub machine_state: Bytes,
+}
+
+/// Disjoint ranges.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct OldRows(Vec<(PositionRange, Bytes)>);
+pub(crate) struct OldRows(Vec<(PositionRange, RowOrigin)>);
 
 impl OldRows {
     pub fn is_empty(&self) -> bool {
@@ -22,9 +30,8 @@ impl OldRows {
 
     /// Returns `None` unless the node has all rows of `range`.
     pub fn find_machine_state(&self, range: &PositionRange) -> Option<Bytes> {
-        let (_, machine_state) =
-            self.0.iter().find(|(kept, _)| kept.intersect(range).as_ref() == Some(range))?;
-        Some(machine_state.clone())
+        let (_, origin) = self.0.iter().find(|(kept, _)| kept.intersect(range).as_ref() == Some(range))?;
+        Some(origin.machine_state.clone())
     }
 
     pub fn overlaps_range(&self, range: &PositionRange) -> bool {
@@ -37,13 +44,13 @@ impl OldRows {
         if overlapping.is_empty() {
             return;
         }
-        for (PositionRange { start, end }, machine_state) in overlapping {
+        for (PositionRange { start, end }, origin) in overlapping {
             let parts = [
                 PositionRange { start, end: range.start.clone() },
                 PositionRange { start: range.end.clone(), end },
             ];
             let parts = parts.into_iter().filter(|part| part.start < part.end);
-            self.0.extend(parts.map(|part| (part, machine_state.clone())));
+            self.0.extend(parts.map(|part| (part, origin.clone())));
         }
         self.put_row(builder);
     }
@@ -54,19 +61,19 @@ impl OldRows {
 }
 
 impl ReplicaContext {
-    /// Keeps the rows of `range` if `machine_state` says that there are any, and erases them otherwise. The caller
+    /// Keeps the rows of `range` if `origin` says that there are any, and erases them otherwise. The caller
     /// holds the lock of the claims until it has written `builder`, and ends its claim of `range` meanwhile.
     pub(crate) fn release_rows(
         &self,
         range: PositionRange,
-        machine_state: Option<Bytes>,
+        origin: Option<RowOrigin>,
         builder: &mut WriteBatchBuilder,
     ) {
         // 0.2.0 would claim the range without removing it from the list.
-        match machine_state.filter(|_| range.start < range.end && self.cluster_version >= VERSION_6) {
-            Some(machine_state) => {
+        match origin.filter(|_| range.start < range.end && self.cluster_version >= VERSION_6) {
+            Some(origin) => {
                 let mut old_rows = self.claims.lock_old_rows();
-                old_rows.0.push((range, machine_state));
+                old_rows.0.push((range, origin));
                 old_rows.put_row(builder);
             }
             None => row_keys::erase_position_rows(&range, builder),
@@ -79,12 +86,12 @@ impl ReplicaContext {
         let (_claims, mut old_rows) = (self.claims.lock_ranges(), self.claims.lock_old_rows());
         let has_space = self.view.disk.fullness == DiskFullness::Available;
         let mut unneeded_ranges = Vec::new();
-        for (range, _) in &old_rows.0 {
+        for (range, origin) in &old_rows.0 {
             for shard in &self.map.shards[self.map.find_shard_index(&range.start)..] {
                 let Some(part) = shard.range.intersect(range) else { break };
-                // The nodes of a shard of generation 0 are unknown. Generation 1 is the bootstrap's, which precedes the
-                // split that left these rows. A start that cannot read its map has only such descriptors.
-                let is_needed = has_space && (shard.generation <= 1 || shard.has_replica_on(self.node_id));
+                // Up to `origin.generation`, a descriptor precedes the split that left these rows, and possibly this node's addition.
+                let is_needed = has_space
+                    && (shard.generation <= origin.generation || shard.has_replica_on(self.node_id));
                 unneeded_ranges.extend((!is_needed).then_some(part));
             }
         }

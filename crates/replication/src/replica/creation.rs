@@ -4,7 +4,6 @@
 //! parent replica has skipped through a snapshot. A voter may be needed to elect the leader that sends those, so a
 //! candidate can create it too.
 
-use bytes::Bytes;
 use zonemeta_protocol::PositionRange;
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
@@ -13,6 +12,7 @@ use crate::change_history::ChangeHistory;
 use crate::log_record::VoteState;
 use crate::log_store::LogStore;
 use crate::message::{Body, Kind, RaftMessage};
+use crate::range_claims::RowOrigin;
 use crate::replica_rows::{AppliedState, ReplicaHeader};
 use crate::{RecoveredReplica, ReplicaContext, ReplicaId, ShardMessage, row_keys};
 
@@ -70,7 +70,7 @@ impl Replica {
         source: &ReplicaHeader,
     ) -> StorageResult<Option<Replica>> {
         let is_new_shard = previous.is_none();
-        let previous_machine_state = previous.as_deref().and_then(Replica::find_row_machine_state);
+        let previous_origin = previous.as_deref().and_then(Replica::find_row_origin);
         let member = source.membership.find_member(replica_id);
         if member.is_none_or(|member| member.disk_id != context.disk_id)
             || previous.is_some_and(|previous| previous.commit_known_splits(&source.split_entries))
@@ -79,7 +79,7 @@ impl Replica {
         }
         let header = ReplicaHeader { replica_id, is_installing: true, ..source.clone() };
         let applied = AppliedState::default();
-        if !claim_empty_range(context, &header, &applied, is_new_shard, previous_machine_state)? {
+        if !claim_empty_range(context, &header, &applied, is_new_shard, previous_origin)? {
             return Ok(None);
         }
         let recovered = RecoveredReplica::new(header, applied, VoteState::default(), LogStore::default());
@@ -121,7 +121,7 @@ impl Replica {
 }
 
 /// Replaces the shard's claim by the range of `header`, erases that range, and writes the replica's own rows. The rest
-/// of the claim belongs to the children of missed splits, and becomes old rows if `previous_machine_state` is set.
+/// of the claim belongs to the children of missed splits, and becomes old rows if `previous_origin` is set.
 /// Returns false and changes nothing if another shard claims a part of the range, or if `is_new_shard` and a split
 /// has just created the shard.
 pub(super) fn claim_empty_range(
@@ -129,7 +129,7 @@ pub(super) fn claim_empty_range(
     header: &ReplicaHeader,
     applied: &AppliedState,
     is_new_shard: bool,
-    previous_machine_state: Option<Bytes>,
+    previous_origin: Option<RowOrigin>,
 ) -> StorageResult<bool> {
     let (shard_id, range) = (header.descriptor.id, &header.descriptor.range);
     let mut ranges = context.claims.lock_ranges();
@@ -142,7 +142,7 @@ pub(super) fn claim_empty_range(
     let mut builder = WriteBatchBuilder::default();
     if let Some(previous) = ranges.insert(shard_id, range.clone()).filter(|claim| claim.end > range.end) {
         let remainder = PositionRange { start: range.end.clone(), end: previous.end };
-        context.release_rows(remainder, previous_machine_state, &mut builder);
+        context.release_rows(remainder, previous_origin, &mut builder);
     }
     context.engine.discard_staging(shard_id.0);
     header.put_row(&mut builder);

@@ -5,6 +5,7 @@ use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 use super::Replica;
 use crate::ReplicaContext;
 use crate::change_history::{ChangeHistory, RowState};
+use crate::range_claims::RowOrigin;
 
 impl Replica {
     /// Returns `None` if the replica has no rows.
@@ -20,6 +21,12 @@ impl Replica {
         let machine_state = &self.applied.machine_state;
         (self.find_row_state().is_some() && !machine_state.is_empty() && !self.is_installation_running())
             .then(|| machine_state.clone())
+    }
+
+    /// Returns `None` if the replica has no rows.
+    pub(super) fn find_row_origin(&self) -> Option<RowOrigin> {
+        let machine_state = self.find_row_machine_state()?;
+        Some(RowOrigin { generation: self.header.descriptor.generation, machine_state })
     }
 
     /// Requires that all applied entries are written. Returns whether any is new since the previous mark.

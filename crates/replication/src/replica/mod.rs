@@ -248,7 +248,10 @@ impl Replica {
             Body::MissingVoter => self.handle_missing_voter(context, from),
             Body::Rollback(_) => unreachable!("ReplicaContext::handle_survey_message takes these"),
             // The worker handles these, because they concern the replica's existence.
-            Body::CreateVoter(_) | Body::CheckMembership | Body::Removed { .. } => {}
+            Body::CreateVoter(_)
+            | Body::CheckMembership
+            | Body::Removed { .. }
+            | Body::RemovedWithRange { .. } => {}
         }
         Ok(())
     }

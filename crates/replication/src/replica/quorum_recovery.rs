@@ -270,7 +270,7 @@ impl Replica {
             context.engine.discard_staging(shard_id.0);
             let remainder =
                 PositionRange { start: range.end.clone(), end: replica.header.descriptor.range.end.clone() };
-            context.release_rows(remainder, replica.find_row_machine_state(), &mut builder);
+            context.release_rows(remainder, replica.find_row_origin(), &mut builder);
         } else {
             let mut old_rows = context.claims.lock_old_rows();
             if find_unclaimed_state(&ranges, &old_rows, order).is_none() {

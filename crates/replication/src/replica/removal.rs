@@ -4,7 +4,7 @@
 //! it in answer to any message from the removed one. An idle replica sends nothing, so it asks once its own
 //! membership or the node's copy of the map no longer lists it.
 
-use zonemeta_protocol::{NodeId, PositionRange, ShardDescriptor};
+use zonemeta_protocol::{NodeId, Position, PositionRange, ShardDescriptor, VERSION_6};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::Replica;
@@ -24,12 +24,21 @@ impl Replica {
     }
 
     pub(super) fn announce_removal(&self, context: &mut ReplicaContext, id: ReplicaId) {
-        self.send_body(context, id, Body::Removed { split_entries: self.header.split_entries.clone() });
+        let split_entries = self.header.split_entries.clone();
+        let body = if context.cluster_version >= VERSION_6 {
+            Body::RemovedWithRange { split_entries, range_end: self.header.descriptor.range.end.clone() }
+        } else {
+            Body::Removed { split_entries }
+        };
+        self.send_body(context, id, body);
     }
 
     /// Returns whether the replica may be erased now. If it must apply a split first, it asks again on its next tick.
     pub fn accept_removal(&mut self, message: &ShardMessage) -> bool {
-        let Body::Removed { split_entries } = &message.body else { return false };
+        let (Body::Removed { split_entries } | Body::RemovedWithRange { split_entries, .. }) = &message.body
+        else {
+            return false;
+        };
         let has_split = self.commit_known_splits(split_entries);
         self.removal_sender = has_split.then_some(message.from);
         !has_split
@@ -101,7 +110,13 @@ impl Replica {
 
     /// Replaces the replica's rows by a tombstone. Its log records stay until the next checkpoint, which flushes
     /// this write first, so a crash restores either the whole replica or the tombstone.
-    pub fn erase_rows(&self, context: &mut ReplicaContext) -> StorageResult<()> {
+    ///
+    /// `range_end` is where the shard ends according to the proof of the removal, which can precede any map with a split.
+    pub fn erase_rows(
+        &self,
+        context: &mut ReplicaContext,
+        range_end: Option<&Position>,
+    ) -> StorageResult<()> {
         let (shard_id, replica_id) = (self.get_shard_id(), self.header.replica_id);
         tracing::debug!(shard_id = shard_id.0, ?replica_id, "erasing a removed replica");
         context.engine.discard_staging(shard_id.0);
@@ -109,12 +124,14 @@ impl Replica {
         let (mut erased, claims) = (self.header.descriptor.clone(), context.claims.clone());
         let mut ranges = claims.lock_ranges();
         // The node may still be a voter of the children of splits that this replica has missed.
-        if let Some(mapped) = context.map.find_current_descriptor(&erased)
-            && mapped.range.end < erased.range.end
-        {
-            let start = mapped.range.end.clone();
+        let mapped_end = context.map.find_current_descriptor(&erased).map(|mapped| &mapped.range.end);
+        let split_points = mapped_end
+            .into_iter()
+            .chain(range_end)
+            .filter(|&end| erased.range.start < *end && *end < erased.range.end);
+        if let Some(start) = split_points.min().cloned() {
             let end = std::mem::replace(&mut erased.range.end, start.clone());
-            context.release_rows(PositionRange { start, end }, self.find_row_machine_state(), &mut builder);
+            context.release_rows(PositionRange { start, end }, self.find_row_origin(), &mut builder);
         }
         for (start, end) in row_keys::list_spans(&erased) {
             builder.delete_range(&start, &end);

@@ -24,12 +24,12 @@ impl Replica {
             end: self.header.descriptor.range.end.clone(),
         };
         self.suspend_rows();
+        let origin = self.find_row_origin();
         self.header.descriptor = offer.header.descriptor.clone();
         self.header.split_entries = offer.header.split_entries.clone();
         let mut builder = WriteBatchBuilder::default();
         self.history.put_row(shard_id, &mut builder);
 
-        let machine_state = self.find_row_machine_state();
         let claims = context.claims.clone();
         let mut ranges = claims.lock_ranges();
         ranges.insert(shard_id, self.header.descriptor.range.clone());
@@ -47,7 +47,7 @@ impl Replica {
             let end = std::mem::replace(&mut unassigned.end, range.start.clone());
             context.release_rows(
                 PositionRange { start: range.end.clone(), end },
-                machine_state.clone(),
+                origin.clone(),
                 &mut builder,
             );
             let header = ReplicaHeader { replica_id, is_installing: true, ..child.clone() };
@@ -61,7 +61,7 @@ impl Replica {
                 .children
                 .push_back(ChildReplica::new(header, applied, shard_id).with_history(self.history.clone()));
         }
-        context.release_rows(unassigned, machine_state, &mut builder);
+        context.release_rows(unassigned, origin, &mut builder);
         // The worker starts children after a log sync.
         context.append_log_record(&LogRecord::Probe);
         let header_batch = self.publish_header(context);

@@ -147,7 +147,7 @@ impl Standby {
         let from = message.from;
         match message.body {
             _ if self.is_removed() => {}
-            Body::Removed { .. } => self.remove(context),
+            _ if message.is_removal() => self.remove(context),
             Body::Release { term } => {
                 _ = self.binding.take_if(|binding| (binding.leader, binding.term) == (from, term))
             }

@@ -17,7 +17,7 @@ macro_rules! define_kinds {
         /// `text` has a message's name after `prefix`.
         fn parse_kind(text: &str, prefix: &str) -> Option<Kind> {
             let name = text.split_once(prefix)?.1.split(|c: char| !c.is_alphabetic()).next()?;
-            let name = name.trim_start_matches("Versioned");
+            let name = name.trim_start_matches("Versioned").trim_end_matches("WithRange");
             [$((stringify!($name), Kind::$name)),*].iter().find(|kind| kind.0 == name).map(|kind| kind.1)
         }
     };
