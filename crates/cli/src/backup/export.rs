@@ -8,14 +8,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::mpsc;
-use zonemeta_client::Client;
+use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
-    BucketSummary, Error, ErrorCode, ListObjects, ListVersions, ObjectVersion, Timestamp, VersionPage,
-    compute_export_floor,
+    BucketInfo, Error, ErrorCode, ListObjects, ListVersions, ObjectVersion, Timestamp, VERSION_6,
+    VersionPage, compute_export_floor,
 };
 use zonemeta_storage::OsFileSystem;
 
-use super::format::{Bucket, FORMAT_VERSION, Header, Line, LineReader, Object};
+use super::catalog::list_entries;
+use super::format::{
+    Bucket, FORMAT_VERSION, Header, Line, LineReader, MIN_FORMAT_VERSION, Object, encode_creation_token,
+};
 use super::progress::Progress;
 use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
 use crate::output::{OutputError, format_json, print_notice};
@@ -37,6 +40,12 @@ pub struct ExportArguments {
     resume: bool,
 }
 
+struct SourceBucket {
+    name: String,
+    info: BucketInfo,
+    export_floor: u64,
+}
+
 /// What a file holds already.
 #[derive(Default)]
 struct ResumePoint {
@@ -54,11 +63,7 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
     for bucket in &arguments.buckets {
         client.get_bucket(bucket).await?;
     }
-    let mut buckets = client.list_buckets().await?;
-    let (shard_era, catalog_era) = crate::recover::fetch_eras(session).await?;
-    for bucket in &mut buckets {
-        bucket.version_floor = compute_export_floor(bucket.version_floor, shard_era, catalog_era);
-    }
+    let buckets = list_source_buckets(session, Options::with_timeout(timeout)).await?;
     let (sender, receiver) = mpsc::channel(QUEUED_PAGE_COUNT);
     let (file, header, start) = if arguments.resume {
         let (file, header, start) = reopen_file(&arguments.file, &buckets)
@@ -66,7 +71,10 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
         (Some(file), header, start)
     } else {
         let started_at = Timestamp(jiff::Timestamp::now().as_millisecond() as u64);
-        let header = Header { format_version: FORMAT_VERSION, started_at, buckets: arguments.buckets };
+        // Until `admin upgrade`, the cluster can return to a release that reads only the older format.
+        let is_upgraded = client.get_placement(None).await?.cluster_version >= VERSION_6;
+        let format_version = if is_upgraded { FORMAT_VERSION } else { MIN_FORMAT_VERSION };
+        let header = Header { format_version, started_at, buckets: arguments.buckets };
         sender.send(vec![Line::Header(header.clone())]).await?;
         (create_file(&arguments.file)?, header, ResumePoint::default())
     };
@@ -88,6 +96,25 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
     Ok(())
 }
 
+/// Returns all buckets, sorted by name.
+async fn list_source_buckets(session: &Session, options: Options) -> Result<Vec<SourceBucket>> {
+    let mut buckets: Vec<(String, BucketInfo)> = Vec::new();
+    loop {
+        let start_after = buckets.last().map(|(name, _)| name.clone()).unwrap_or_default();
+        let entries = list_entries(&session.client, options, start_after).await?;
+        if entries.is_empty() {
+            break;
+        }
+        buckets.extend(entries.into_iter().filter_map(|entry| Some((entry.name, entry.current?))));
+    }
+    let (shard_era, catalog_era) = crate::recover::fetch_eras(session).await?;
+    let add_floor = |(name, info): (String, BucketInfo)| {
+        let export_floor = compute_export_floor(info.version_base, shard_era, catalog_era);
+        SourceBucket { name, info, export_floor }
+    };
+    Ok(buckets.into_iter().map(add_floor).collect())
+}
+
 /// Returns `None` for standard output.
 fn create_file(path: &Path) -> Result<Option<File>> {
     let open_file = || OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
@@ -95,18 +122,19 @@ fn create_file(path: &Path) -> Result<Option<File>> {
     file.with_context(|| format!("cannot create {path:?}; to continue an export, pass --resume"))
 }
 
-fn build_bucket_line(bucket: &BucketSummary) -> Bucket {
+fn build_bucket_line(SourceBucket { name, info, export_floor }: &SourceBucket, has_token: bool) -> Bucket {
     Bucket {
-        name: bucket.name.clone(),
-        stripe_count: Some(bucket.stripe_count),
-        stripe_depth: Some(bucket.stripe_depth).filter(|&depth| depth > 0),
-        versioning: bucket.versioning,
-        version_floor: bucket.version_floor,
+        name: name.clone(),
+        stripe_count: Some(info.layout.stripe_count),
+        stripe_depth: Some(info.layout.stripe_depth).filter(|&depth| depth > 0),
+        versioning: info.is_versioned,
+        version_floor: *export_floor,
+        creation_token: has_token.then(|| encode_creation_token(info)),
     }
 }
 
-/// Removes a partly written last line, and all lines of the last bucket if `buckets` has that name with other options.
-fn reopen_file(path: &Path, buckets: &[BucketSummary]) -> Result<(File, Header, ResumePoint)> {
+/// Removes a partly written last line, and all lines of the last bucket if `buckets` has another bucket of that name.
+fn reopen_file(path: &Path, buckets: &[SourceBucket]) -> Result<(File, Header, ResumePoint)> {
     let mut file = OpenOptions::new().read(true).write(true).open(path)?;
     let mut reader = LineReader::new(BufReader::with_capacity(BUFFER_BYTES, &file));
     let (mut start, mut recreated_bucket_start) = (ResumePoint::default(), None);
@@ -129,7 +157,9 @@ fn reopen_file(path: &Path, buckets: &[BucketSummary]) -> Result<(File, Header, 
                 };
                 let index = buckets.binary_search_by_key(&&bucket.name, |current| &current.name);
                 recreated_bucket_start = index
-                    .is_ok_and(|index| build_bucket_line(&buckets[index]) != bucket)
+                    .is_ok_and(|index| {
+                        build_bucket_line(&buckets[index], bucket.creation_token.is_some()) != bucket
+                    })
                     .then_some(ResumePoint {
                         bucket: bucket.name,
                         has_bucket_line: false,
@@ -174,7 +204,7 @@ struct Exporter {
 impl Exporter {
     async fn export_buckets(
         mut self,
-        buckets: Vec<BucketSummary>,
+        buckets: Vec<SourceBucket>,
         header: &Header,
         mut start: ResumePoint,
     ) -> Result<u64> {
@@ -186,7 +216,8 @@ impl Exporter {
             }
             let last_object = start.last_object.take().filter(|_| bucket.name == start.bucket);
             if bucket.name != start.bucket || !start.has_bucket_line {
-                self.sender.send(vec![Line::Bucket(build_bucket_line(&bucket))]).await?;
+                let line = build_bucket_line(&bucket, header.format_version > MIN_FORMAT_VERSION);
+                self.sender.send(vec![Line::Bucket(line)]).await?;
             }
             self.export_versions(&bucket, last_object).await?;
         }
@@ -197,21 +228,21 @@ impl Exporter {
     /// Returns `None` if the name of `bucket` now belongs to another bucket, whose versions need not fit its line.
     async fn read_page(
         &self,
-        bucket: &BucketSummary,
+        bucket: &SourceBucket,
         request: ListVersions,
     ) -> Result<Option<VersionPage>, Error> {
         let page = self.client.list_versions(request).await?;
         let current = self.client.get_bucket(&bucket.name).await?;
-        Ok(((current.created_at, current.versioning) == (bucket.created_at, bucket.versioning))
+        Ok(((current.created_at, current.versioning) == (bucket.info.created_at, bucket.info.is_versioned))
             .then_some(page))
     }
 
     async fn export_versions(
         &mut self,
-        summary: &BucketSummary,
+        source: &SourceBucket,
         last_object: Option<(String, u64)>,
     ) -> Result<()> {
-        let bucket = &summary.name;
+        let bucket = &source.name;
         let (start_after, start_after_version) = last_object.unzip();
         let listing = ListObjects {
             bucket: bucket.clone(),
@@ -221,7 +252,7 @@ impl Exporter {
         let mut request = ListVersions { listing, start_after_version, include_content: true };
         let mut deadline = Instant::now() + self.timeout;
         loop {
-            let page = match self.read_page(summary, request.clone()).await {
+            let page = match self.read_page(source, request.clone()).await {
                 // Only an empty bucket can be deleted.
                 Err(error) if error.code == ErrorCode::NoSuchBucket => return Ok(()),
                 Err(error) if is_transient(&error) && Instant::now() < deadline => {

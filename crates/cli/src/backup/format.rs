@@ -6,10 +6,12 @@ use std::io::{BufRead, Read};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
-    HexBytes, ImportedVersion, Location, ObjectContent, ObjectVersion, Record, Timestamp,
+    BucketInfo, HexBytes, ImportedVersion, Location, ObjectContent, ObjectVersion, Record, Timestamp,
 };
 
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
+/// The only format that 0.1.0 and 0.2.0 read. It lacks [`Bucket::creation_token`].
+pub const MIN_FORMAT_VERSION: u32 = 1;
 /// Twice the JSON of the largest record.
 const MAX_LINE_BYTES: u64 = 8 << 20;
 
@@ -45,6 +47,13 @@ pub struct Bucket {
     pub versioning: bool,
     #[serde(default)]
     pub version_floor: u64,
+    /// Distinguishes the exported bucket from all others of its name, in any cluster.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub creation_token: Option<HexBytes>,
+}
+
+pub fn encode_creation_token(bucket: &BucketInfo) -> HexBytes {
+    HexBytes::from(&bucket.creation_token.to_be_bytes()[..])
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -151,8 +160,12 @@ impl<R: BufRead> LineReader<R> {
         ensure!(!self.has_ended, "it follows the `end` line");
         let line = serde_json::from_str(text).map_err(|error| describe_json_error(text, &error))?;
         match &line {
-            Line::Header(Header { format_version, .. }) if *format_version != FORMAT_VERSION => {
-                bail!("format_version is {format_version}; this build reads {FORMAT_VERSION}")
+            Line::Header(Header { format_version, .. })
+                if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(format_version) =>
+            {
+                bail!(
+                    "format_version is {format_version}; this build reads {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"
+                )
             }
             Line::Header(_) if self.header.is_some() => bail!("it is a second header"),
             Line::Header(header) => self.header = Some(header.clone()),

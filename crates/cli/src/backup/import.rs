@@ -12,13 +12,11 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use zonemeta_client::{Client, Completion, Options};
 use zonemeta_protocol::limits::{MAX_RESTORED_VERSION_FLOOR, validate_range};
-use zonemeta_protocol::{
-    BucketOptions, Error, ErrorCode, Mutation, Operation, Output, PositionRange, WriteTarget,
-};
+use zonemeta_protocol::{BucketOptions, Error, ErrorCode, Mutation, Operation, Output, WriteTarget};
 
 use super::format::{Bucket, Line, LineReader, Object};
 use super::progress::Progress;
-use super::range::{RangeFilter, parse_range};
+use super::range::{RangeArguments, RangeFilter};
 use super::retention::extend_retention;
 use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
 use crate::output::{print_json, print_line, print_notice};
@@ -42,9 +40,8 @@ pub struct ImportArguments {
     /// Also restore versions that may have been deleted here. Their locations must still hold their bytes
     #[arg(long)]
     restore_deleted: bool,
-    /// Import only the keys of a shard that `admin recover` has restarted empty, and create no bucket. Repeatable
-    #[arg(long = "range", value_name = "START-END", value_parser = parse_range)]
-    ranges: Vec<PositionRange>,
+    #[command(flatten)]
+    range: RangeArguments,
 }
 
 pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Result<()> {
@@ -60,6 +57,11 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         client: session.client.with_timeout(timeout),
         options: Options::with_timeout(timeout),
         restore_deleted: arguments.restore_deleted,
+        filter: RangeFilter::new(
+            session.client.clone(),
+            Options::with_timeout(timeout),
+            arguments.range.clone(),
+        ),
         current_bucket,
         sender,
         completions,
@@ -90,6 +92,10 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
             importer.find_resume_line()
         ))
     })?;
+    if let Some(filter) = &importer.filter {
+        let result = filter.check_buckets().await;
+        result.inspect_err(|_| print_notice(format_args!("Imported {imported_count} objects")))?;
+    }
     if refused_count > 0 {
         let message = format!(
             "imported {imported_count} objects, skipped {skipped_count}, and refused {refused_count} that may have \
@@ -121,6 +127,7 @@ struct Importer {
     client: Client,
     options: Options,
     restore_deleted: bool,
+    filter: Option<RangeFilter>,
     /// That of the latest `object` line.
     current_bucket: watch::Sender<String>,
     sender: mpsc::UnboundedSender<Completion>,
@@ -150,18 +157,16 @@ impl Importer {
         mut reader: LineReader<impl BufRead>,
         arguments: &ImportArguments,
     ) -> Result<()> {
-        let mut filter = (!arguments.ranges.is_empty())
-            .then(|| RangeFilter::new(self.client.clone(), self.options, arguments.ranges.clone()));
         while let Some(line) = reader.read_line()? {
             let line_number = reader.line_number;
-            if let (Some(filter), Line::Bucket(bucket)) = (&mut filter, &line) {
+            if let (Some(filter), Line::Bucket(bucket)) = (&mut self.filter, &line) {
                 filter.record_bucket(bucket);
             }
             match line {
                 _ if line_number < arguments.start_line => continue,
                 Line::Header(_) | Line::End { .. } => {}
-                Line::Bucket(_) if filter.is_some() => {}
-                Line::Object(object) if is_excluded(&mut filter, line_number, &object)? => {}
+                Line::Bucket(_) if self.filter.is_some() => {}
+                Line::Object(object) if is_excluded(&mut self.filter, line_number, &object)? => {}
                 Line::Bucket(bucket) => {
                     let result =
                         Handle::current().block_on(create_bucket(&self.client, self.options, bucket));
@@ -279,14 +284,16 @@ impl Importer {
     }
 
     fn find_resume_line(&self) -> u64 {
-        self.window.front().map_or(self.next_line, |line| line.line_number).min(self.first_refused_line)
+        let unfinished_line = self.window.front().map_or(self.next_line, |line| line.line_number);
+        let refused_bucket_line = self.filter.as_ref().map_or(u64::MAX, |filter| filter.first_refused_line);
+        unfinished_line.min(self.first_refused_line).min(refused_bucket_line)
     }
 }
 
 /// Blocks at the first object of each bucket.
 fn is_excluded(filter: &mut Option<RangeFilter>, line_number: u64, object: &Object) -> Result<bool> {
     let Some(filter) = filter else { return Ok(false) };
-    let result = Handle::current().block_on(filter.contains_key(&object.bucket, &object.key));
+    let result = Handle::current().block_on(filter.select_key(line_number, &object.bucket, &object.key));
     Ok(!result.map_err(|error| add_line_context(line_number, error))?)
 }
 
@@ -301,7 +308,7 @@ fn add_line_context(line_number: u64, error: anyhow::Error) -> anyhow::Error {
 async fn create_bucket(
     client: &Client,
     call_options: Options,
-    Bucket { name, stripe_count, stripe_depth, versioning, version_floor }: Bucket,
+    Bucket { name, stripe_count, stripe_depth, versioning, version_floor, .. }: Bucket,
 ) -> Result<()> {
     let options = BucketOptions {
         versioning,

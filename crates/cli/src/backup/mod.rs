@@ -1,5 +1,6 @@
 //! `zonemeta export` and `zonemeta import`.
 
+mod catalog;
 mod export;
 mod format;
 mod import;

@@ -2,22 +2,32 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use zonemeta_client::{Client, Options};
-use zonemeta_protocol::limits::{MAX_INTEGER, MAX_RESTORED_VERSION_FLOOR, MIN_RESTORED_VERSION_FLOOR};
-use zonemeta_protocol::{
-    BucketInfo, BucketLayout, ControlRequest, ControlResponse, HexBytes, Operation, Output, Position,
-    PositionRange, Reply, ShardId, ShardRequest, compute_export_floor,
-};
+use zonemeta_protocol::{BucketLayout, CatalogEntry, Error, ErrorCode, HexBytes, Position, PositionRange};
 
-use super::format::Bucket;
+use super::catalog::fetch_entry;
+use super::format::{Bucket, encode_creation_token};
 use crate::output::print_notice;
+
+#[derive(Clone, clap::Args)]
+pub struct RangeArguments {
+    /// Import only the keys of a shard that `admin recover` has restarted empty, and create no bucket. Repeatable
+    #[arg(long = "range", value_name = "START-END", value_parser = parse_range)]
+    ranges: Vec<PositionRange>,
+    /// With --range, import into this bucket even if the file does not identify it as the exported one. Repeatable
+    #[arg(long = "restore-bucket", value_name = "BUCKET", requires = "ranges")]
+    restored_buckets: Vec<String>,
+    /// With --range, ignore the objects of this bucket. Overrides --restore-bucket. Repeatable
+    #[arg(long = "skip-bucket", value_name = "BUCKET", requires = "ranges")]
+    skipped_buckets: Vec<String>,
+}
 
 pub fn format_range(range: &PositionRange) -> String {
     format!("{}-{}", HexBytes::from(&range.start.0[..]), HexBytes::from(&range.end.0[..]))
 }
 
-pub fn parse_range(text: &str) -> Result<PositionRange, String> {
+fn parse_range(text: &str) -> Result<PositionRange, String> {
     let parse_position = |digits: &str| Some(Position(digits.parse::<HexBytes>().ok()?.0.to_vec().into()));
     text.split_once('-')
         .and_then(|(start, end)| {
@@ -27,94 +37,164 @@ pub fn parse_range(text: &str) -> Result<PositionRange, String> {
         .ok_or_else(|| "expected START-END, as `zonemeta admin recover` prints it".to_owned())
 }
 
-/// Returns `None` if no bucket has `name`.
-pub async fn fetch_bucket(client: &Client, options: Options, name: String) -> Result<Option<BucketInfo>> {
-    let request = Box::new(ShardRequest::Control(ControlRequest::GetBucket { name }));
-    let output =
-        client.execute(Operation::CallShard { shard_id: ShardId::CONTROLLER, request }, options).await?;
-    if let Output::Reply(reply) = output
-        && let Reply::Control(response) = *reply
-        && let ControlResponse::Entry(entry) = *response
-    {
-        return Ok(entry.current);
-    }
-    bail!("the controller sent a malformed reply to GetBucket")
+/// What the import does with the objects of one bucket name.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum BucketAction {
+    Restore(BucketLayout),
+    Skip,
+    /// The operator must decide. Without a current bucket there is no layout, and any key may have been in the range.
+    Refuse(Option<BucketLayout>),
 }
 
-/// Whether a bucket with `version_base` has taken the name of the one that an export lists with `exported_floor`. It is
-/// then neither that bucket, whatever the eras of the export were, nor one that an import has created from its line.
-fn is_recreated(version_base: u64, exported_floor: u64) -> bool {
-    let is_exported = |catalog_era| {
-        [0, 1]
-            .iter()
-            .any(|&shard_era| compute_export_floor(version_base, shard_era, catalog_era) == exported_floor)
-    };
-    exported_floor >= MIN_RESTORED_VERSION_FLOOR
-        && (1..exported_floor.min(MAX_RESTORED_VERSION_FLOOR)).contains(&version_base)
-        && !(0..=MAX_INTEGER / MIN_RESTORED_VERSION_FLOOR).any(is_exported)
+/// The catalog does not record which files were imported into a bucket. One with another token than `exported_token`
+/// may therefore be a successor that must stay without the file's objects, or a copy that has lost them.
+fn choose_action(entry: &CatalogEntry, exported_token: Option<&HexBytes>, is_forced: bool) -> BucketAction {
+    let is_exported = |bucket| exported_token == Some(&encode_creation_token(bucket));
+    // A recovery of the controller can lose a bucket that was never deleted.
+    let is_deleted = entry.deleted.iter().any(is_exported)
+        || (entry.get_era() == 0 && entry.get_max_deleted_version() > 0);
+    match &entry.current {
+        Some(bucket) if is_forced || is_exported(bucket) => BucketAction::Restore(bucket.layout),
+        None if is_deleted && !is_forced => BucketAction::Skip,
+        current => BucketAction::Refuse(current.as_ref().map(|bucket| bucket.layout)),
+    }
 }
 
 pub struct RangeFilter {
     client: Client,
     options: Options,
-    ranges: Vec<PositionRange>,
-    /// The `version_floor` of each `bucket` line.
-    exported_floors: HashMap<String, u64>,
-    layouts: HashMap<String, Option<BucketLayout>>,
+    arguments: RangeArguments,
+    /// The `creation_token` of each `bucket` line.
+    exported_tokens: HashMap<String, Option<HexBytes>>,
+    actions: HashMap<String, BucketAction>,
+    refused_bucket_count: u64,
+    pub first_refused_line: u64,
 }
 
 impl RangeFilter {
-    pub fn new(client: Client, options: Options, ranges: Vec<PositionRange>) -> RangeFilter {
-        RangeFilter { client, options, ranges, exported_floors: HashMap::new(), layouts: HashMap::new() }
+    /// Returns `None` without `--range`.
+    pub fn new(client: Client, options: Options, arguments: RangeArguments) -> Option<RangeFilter> {
+        (!arguments.ranges.is_empty()).then(|| RangeFilter {
+            client,
+            options,
+            arguments,
+            exported_tokens: HashMap::new(),
+            actions: HashMap::new(),
+            refused_bucket_count: 0,
+            first_refused_line: u64::MAX,
+        })
     }
 
     pub fn record_bucket(&mut self, bucket: &Bucket) {
-        self.exported_floors.insert(bucket.name.clone(), bucket.version_floor);
+        self.exported_tokens.insert(bucket.name.clone(), bucket.creation_token.clone());
+        self.actions.remove(&bucket.name);
     }
 
-    /// False for every key of a bucket that has been deleted, even if its name has another bucket.
-    pub async fn contains_key(&mut self, bucket: &str, key: &str) -> Result<bool> {
-        if !self.layouts.contains_key(bucket) {
-            let exported_floor = self.exported_floors.get(bucket).copied().unwrap_or(0);
-            let current = fetch_bucket(&self.client, self.options, bucket.to_owned()).await?;
-            let layout = current
-                .filter(|info| !is_recreated(info.version_base, exported_floor))
-                .map(|info| info.layout);
-            if layout.is_none() {
-                print_notice(format_args!(
-                    "Ignoring bucket {bucket:?}: it was deleted or recreated after the export."
-                ));
-            }
-            self.layouts.insert(bucket.to_owned(), layout);
+    /// Returns whether to import the object at `line_number`. Reports a refused bucket at its first key in the range.
+    pub async fn select_key(&mut self, line_number: u64, bucket: &str, key: &str) -> Result<bool> {
+        if !self.actions.contains_key(bucket) {
+            let action = self.fetch_action(bucket).await?;
+            self.actions.insert(bucket.to_owned(), action);
         }
-        let position = self.layouts[bucket].map(|layout| layout.locate_key(key));
-        Ok(position.is_some_and(|position| self.ranges.iter().any(|range| range.contains(&position))))
+        let is_in_range = |layout: BucketLayout| {
+            let position = layout.locate_key(key);
+            self.arguments.ranges.iter().any(|range| range.contains(&position))
+        };
+        match self.actions[bucket] {
+            BucketAction::Restore(layout) => return Ok(is_in_range(layout)),
+            BucketAction::Refuse(layout) if layout.is_none_or(is_in_range) => {
+                self.refuse_bucket(line_number, bucket, layout.is_some())
+            }
+            BucketAction::Refuse(_) | BucketAction::Skip => {}
+        }
+        Ok(false)
+    }
+
+    fn get_exported_token(&self, bucket: &str) -> Option<&HexBytes> {
+        self.exported_tokens.get(bucket)?.as_ref()
+    }
+
+    async fn fetch_action(&self, bucket: &str) -> Result<BucketAction> {
+        if self.arguments.skipped_buckets.iter().any(|name| name == bucket) {
+            return Ok(BucketAction::Skip);
+        }
+        let entry = fetch_entry(&self.client, self.options, bucket.to_owned()).await?;
+        let is_forced = self.arguments.restored_buckets.contains(&entry.name);
+        let action = choose_action(&entry, self.get_exported_token(bucket), is_forced);
+        if action == BucketAction::Skip {
+            print_notice(format_args!("Ignoring bucket {bucket:?}: it was deleted."));
+        }
+        Ok(action)
+    }
+
+    fn refuse_bucket(&mut self, line_number: u64, bucket: &str, bucket_exists: bool) {
+        if bucket_exists {
+            let cause = match self.get_exported_token(bucket) {
+                Some(_) => "the file is from another bucket of that name",
+                None => "the file has no creation_token that identifies it",
+            };
+            print_notice(format_args!(
+                "Refused bucket {bucket:?} from line {line_number} on: {cause}. If the current bucket has held the \
+                 file's objects, pass --restore-bucket {bucket:?}. If it was recreated without them, pass --skip-bucket \
+                 {bucket:?}. `zonemeta bucket get` shows its creation time."
+            ));
+        } else {
+            print_notice(format_args!(
+                "Refused bucket {bucket:?} from line {line_number} on: it does not exist. If it was deleted, pass \
+                 --skip-bucket {bucket:?}. If a recovery lost it, import only its lines, without --range."
+            ));
+        }
+        self.actions.insert(bucket.to_owned(), BucketAction::Skip);
+        self.refused_bucket_count += 1;
+        self.first_refused_line = self.first_refused_line.min(line_number);
+    }
+
+    /// Call once all writes have finished. They name their bucket, so they follow a recreation during the import.
+    pub async fn check_buckets(&self) -> Result<()> {
+        for (bucket, action) in &self.actions {
+            if let BucketAction::Restore(layout) = action
+                && let Some(current) = fetch_entry(&self.client, self.options, bucket.clone()).await?.current
+                && current.layout != *layout
+            {
+                let message = format!(
+                    "bucket {bucket:?} was recreated during the import, and may have received objects of the deleted \
+                     bucket; delete those that are older than the bucket"
+                );
+                return Err(Error::new(ErrorCode::PreconditionFailed, message).into());
+            }
+        }
+        if self.refused_bucket_count > 0 {
+            let message = format!(
+                "refused {} buckets, which are named above; repeat the import with --restore-bucket or --skip-bucket \
+                 for each",
+                self.refused_bucket_count
+            );
+            return Err(Error::new(ErrorCode::PreconditionFailed, message).into());
+        }
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use zonemeta_protocol::{BucketId, BucketInfo, CONTROLLER_COUNTS_PER_ERA, Timestamp};
+
     use super::*;
 
-    #[test]
-    fn distinguish_recreated_bucket_from_exported_and_restored_ones() {
-        for (shard_era, catalog_era) in [(0, 0), (3, 0)] {
-            let exported_floor = compute_export_floor(7, shard_era, catalog_era);
-            assert!(is_recreated(8, exported_floor));
-            assert!([0, 7, exported_floor].iter().all(|&base| !is_recreated(base, exported_floor)));
-        }
-        assert!(!is_recreated(7, compute_export_floor(7, 1, 2)));
-        assert!(!is_recreated(8, 1000), "the line is not from an export");
-    }
+    const LAYOUT: BucketLayout = BucketLayout { bucket_id: BucketId(1), stripe_count: 1, stripe_depth: 0 };
 
-    /// An export has no bucket ID, so a successor with a high floor looks like a bucket that an import has restored.
     #[test]
-    #[should_panic(expected = "the successor counts as the exported bucket")]
-    fn known_issue_restore_range_into_successor_with_high_floor() {
-        let exported_floor = compute_export_floor(7, 0, 0);
-        assert!(
-            is_recreated(exported_floor + 1, exported_floor),
-            "the successor counts as the exported bucket"
-        );
+    fn skip_absent_bucket_only_if_its_deletion_is_recorded() {
+        let bucket = BucketInfo::new(LAYOUT, Timestamp(0), 7);
+        let token = encode_creation_token(&bucket);
+        let mut entry = CatalogEntry::default();
+        assert_eq!(choose_action(&entry, Some(&token), false), BucketAction::Refuse(None));
+        entry.purged.max_version = 1;
+        assert_eq!(choose_action(&entry, Some(&token), false), BucketAction::Skip);
+        entry.version = CONTROLLER_COUNTS_PER_ERA;
+        assert_eq!(choose_action(&entry, Some(&token), false), BucketAction::Refuse(None));
+        entry.deleted.push(bucket);
+        assert_eq!(choose_action(&entry, Some(&token), false), BucketAction::Skip);
+        assert_eq!(choose_action(&entry, Some(&token), true), BucketAction::Refuse(None));
     }
 }

@@ -11,7 +11,7 @@ use zonemeta_protocol::{
     ShardRequest,
 };
 
-use super::range::fetch_bucket;
+use super::catalog::fetch_entry;
 
 const CONCURRENT_STRIPE_COUNT: usize = 64;
 /// The delay after a pass over all shards is this multiple of its duration, within the two limits.
@@ -24,7 +24,9 @@ pub async fn extend_retention(client: Client, mut bucket: watch::Receiver<String
     let _ = bucket.changed().await;
     while bucket.has_changed().is_ok() {
         let (name, started_at) = (bucket.borrow().clone(), Instant::now());
-        if let Ok(Some(BucketInfo { layout, .. })) = fetch_bucket(&client, Options::default(), name).await {
+        if let Ok(entry) = fetch_entry(&client, Options::default(), name).await
+            && let Some(BucketInfo { layout, .. }) = entry.current
+        {
             stream::iter(layout.iter_stripe_ranges())
                 .for_each_concurrent(CONCURRENT_STRIPE_COUNT, |range| extend_stripe(&client, layout, range))
                 .await;

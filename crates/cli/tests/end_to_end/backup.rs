@@ -3,10 +3,12 @@
 use std::fs;
 use std::io::Write;
 use std::path::Path;
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 
 use crate::cluster::{DevCluster, get_shared_cluster};
+use crate::compatibility::start_cluster_at_version_5;
 use crate::http::get_array;
 use crate::process::{CommandOutput, PROGRAM, wait_until};
 
@@ -281,24 +283,94 @@ fn restore_a_bucket_whose_name_is_no_longer_valid() {
     assert_eq!(import_text(&get_shared_cluster(), text, "").expect_json()["imported_count"], 1);
 }
 
-#[test]
-fn restore_no_object_of_a_deleted_bucket_into_its_successor_with_a_range() {
-    let (cluster, directory) = (get_shared_cluster(), tempfile::tempdir().unwrap());
+const FULL_RANGE_OPTIONS: &str = "--restore-deleted --range 00-ffffffffffffffff";
+
+fn import_full_range(cluster: &DevCluster, text: &str, options: &str) -> CommandOutput {
+    import_text(cluster, text, &format!("{FULL_RANGE_OPTIONS} {options}"))
+}
+
+/// Returns the name of a new bucket and its export, which has `key`. That key is deleted after the export.
+fn export_deleted_key(cluster: &DevCluster) -> (String, String) {
     let bucket = cluster.connect_http(0).create_bucket();
     cluster.connect_http(0).put_object(&bucket, "key", json!({})).expect_version();
-    let text = export_file(&cluster, &directory.path().join("export"), &format!("--bucket {bucket}"));
-    let count_imports = |start_line| {
-        let options = format!("--restore-deleted --range 00-ffffffffffffffff --start-line {start_line}");
-        let counts = import_text(&cluster, &text, &options).expect_json();
-        counts["imported_count"].as_u64().unwrap() + counts["skipped_count"].as_u64().unwrap()
-    };
-    assert_eq!(count_imports(1), 1);
-    for command in
-        [format!("delete {bucket} key"), format!("bucket delete {bucket}"), format!("bucket create {bucket}")]
-    {
-        run_line(&cluster, &command).expect_success();
+    let text = run_line(cluster, &format!("export - --bucket {bucket}")).expect_success();
+    run_line(cluster, &format!("delete {bucket} key")).expect_success();
+    (bucket, text)
+}
+
+#[test]
+fn restore_no_object_of_a_deleted_bucket_into_its_successor_with_a_range() {
+    let cluster = get_shared_cluster();
+    let no_imports = json!({"imported_count": 0, "skipped_count": 0});
+    for version_floor in [1_u64 << 46, 0] {
+        let (bucket, text) = export_deleted_key(&cluster);
+        assert_eq!(import_full_range(&cluster, &text, "").expect_json()["imported_count"], 1);
+        for command in [format!("delete {bucket} key"), format!("bucket delete {bucket}")] {
+            run_line(&cluster, &command).expect_success();
+        }
+        assert_eq!(import_full_range(&cluster, &text, "").expect_json(), no_imports);
+        run_line(&cluster, &format!("bucket create {bucket} --version-floor {version_floor}"))
+            .expect_success();
+        for options in ["--start-line 1", "--start-line 3"] {
+            import_full_range(&cluster, &text, options).expect_failure(4, "another bucket of that name");
+        }
+        assert_eq!(
+            import_full_range(&cluster, &text, &format!("--skip-bucket {bucket}")).expect_json(),
+            no_imports
+        );
+        cluster.connect_http(0).get_object(&bucket, "key").expect_error(404, "no_such_key");
     }
-    assert_eq!([1, 3].map(count_imports), [0, 0]);
+}
+
+#[test]
+fn report_unrestored_range_of_existing_bucket_that_an_import_filled() {
+    let cluster = get_shared_cluster();
+    let ((source, text), target) = (export_deleted_key(&cluster), crate::http::generate_bucket_name());
+    let text = text.replace(&source, &target);
+    run_line(&cluster, &format!("bucket create {target} --version-floor 1000")).expect_success();
+    import_text(&cluster, &text, "").expect_success();
+    run_line(&cluster, &format!("delete {target} key")).expect_success();
+    import_full_range(&cluster, &text, "").expect_failure(4, "--restore-bucket");
+    import_full_range(&cluster, &format!("{text}\ninvalid"), "").expect_failure(1, "--start-line 3.");
+    let counts = import_full_range(&cluster, &text, &format!("--restore-bucket {target}")).expect_json();
+    assert_eq!(counts["imported_count"], 1);
+}
+
+#[test]
+fn report_unrestored_range_of_bucket_that_never_existed() {
+    let text = format_object("absent-bucket", "key", 1);
+    import_full_range(&get_shared_cluster(), &text, "").expect_failure(4, "it does not exist");
+}
+
+#[test]
+fn report_recreation_during_import_of_range() {
+    let cluster = get_shared_cluster();
+    let (bucket, text) = export_deleted_key(&cluster);
+    let mut command = cluster.build_client_command(PROGRAM);
+    command.args(["import", "-", "--timeout", "100s"]).args(FULL_RANGE_OPTIONS.split(' '));
+    let mut child = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    child.stdin.as_mut().unwrap().write_all(text.as_bytes()).unwrap();
+    wait_until(|| {
+        let output = run_line(&cluster, &format!("get {bucket} key"));
+        if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    for line in ["delete NAME key", "bucket delete NAME", "bucket create NAME"] {
+        run_line(&cluster, &line.replace("NAME", &bucket)).expect_success();
+    }
+    let output = child.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(4), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("recreated during the import"), "{output:?}");
+}
+
+#[test]
+fn export_format_1_before_upgrade_and_require_decision_for_its_range() {
+    let cluster = start_cluster_at_version_5();
+    cluster.wait_until_replicated();
+    let (bucket, text) = export_deleted_key(&cluster);
+    assert!(text.contains(r#""format_version":1"#) && !text.contains("creation_token"), "{text}");
+    import_full_range(&cluster, &text, "").expect_failure(4, "no creation_token");
+    let counts = import_full_range(&cluster, &text, &format!("--restore-bucket {bucket}")).expect_json();
+    assert_eq!(counts["imported_count"], 1);
 }
 
 #[test]
