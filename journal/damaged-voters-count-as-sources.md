@@ -1,10 +1,24 @@
-# Open: a node abandons an unreadable disk beside two damaged voters
+# A node abandoned an unreadable disk beside two damaged voters
 
-An independent model-run review of [the rule for read errors](read-error-at-start-abandons-disk.md) suspected it by reading. A second one showed the decision in a scenario, and not on real processes.
+**Found by** an independent model-run review of [the rule for read errors](read-error-at-start-abandons-disk.md), by reading. A second one showed the decision in a scenario.
 
-- **Symptom.** Both other voters of a shard have lost the same rows, and the third node has read errors for 5 s at its start. It abandons its disk, which has the
-  only intact copy. The directory stays, because the rebuild cannot end, but the node never opens it again.
-- **Cause.** `can_rebuild_node` decides from `get_status`, which does not show damage.
-- **Considered, not implemented.** A flag in the status changes a format, and misses [damage that no read has found](unread-damage-removes-last-copy.md). A complete fix needs both voters to read
-  all rows of the node's shards first. Only a running replica can request that, and this node cannot start one.
-- **Test.** `known_issue_abandon_unreadable_disk_beside_two_damaged_voters`.
+**Symptom.** Both other voters of a shard had lost the same rows, and the third node had read errors for 5 s at its start. It abandoned its disk, which had the
+only intact copy. The directory stayed, because the rebuild could not end, but the node never opened it again.
+
+**Cause.** `can_rebuild_node` decided from `get_status`, which does not show damage.
+
+**Fix** ([`unreadable_disk.rs`](../crates/node/src/unreadable_disk.rs)). The node first starts a verification of each of its shards, and waits until both other voters report a digest without
+damage. They read their devices for it, so it covers [damage that no read has found](unread-damage-removes-last-copy.md). The node keeps retrying its start meanwhile. An unreadable
+`cluster-version` is still replaced without a verification, because that brings the intact rows back. No format changes.
+
+**Wrong guess.** Only a running replica seemed able to request such a read. Any node's client can send `StartVerification`.
+
+**Rejected.** A flag in the status changes a format, and misses unread damage. `verify_shard` waits for the digest of the unreadable node until its timeout.
+
+**Cost.** The rebuild starts only after the other voters have read the node's shards, four at a time. If their damage and the read errors both last, the node stays down until
+the operator empties its data directory.
+
+**Limit.** A failed checksum in the log, the identity or both manifests still abandons a disk at once. Waiting would not make that disk readable.
+
+**Tests.** `keep_unreadable_disk_beside_two_damaged_voters`, `abandon_unreadable_disk_once_a_damaged_voter_is_repaired`, and on real processes
+`abandon_unreadable_disk_only_after_it_has_repaired_two_damaged_voters`.

@@ -103,6 +103,15 @@ fn read_file<T: DeserializeOwned>(fs: &dyn FileSystem, path: &Path) -> StorageRe
     Ok(codec::decode(encoded_value)?)
 }
 
+fn remove_unreadable_file(fs: &dyn FileSystem, path: &Path) -> StorageResult<bool> {
+    let is_unreadable = fs.read_file(path).is_err_and(|error| StorageError::from(error).is_unreadable());
+    if is_unreadable {
+        tracing::error!(?path, "replacing an unreadable file");
+        fs.remove_file(path)?;
+    }
+    Ok(is_unreadable)
+}
+
 impl Disk {
     /// A missing or corrupt identity file is replaced by one with the first of `random_ids`.
     pub(crate) fn open(
@@ -221,19 +230,22 @@ impl Disk {
         Disk { identity, ..self.clone() }.write_identity()
     }
 
-    /// Gives up what [`crate::open_node`] cannot read: the version file if that is unreadable, and otherwise the disk.
-    /// Requires [`crate::can_rebuild_node`].
+    /// Returns whether the file was unreadable. Requires [`crate::can_rebuild_node`], so that peers supply the version.
+    pub fn remove_unreadable_version_file(fs: &dyn FileSystem, directory: &Path) -> StorageResult<bool> {
+        remove_unreadable_file(fs, &directory.join(VERSION_FILE_NAME))
+    }
+
+    /// Gives up a disk that [`crate::open_node`] cannot read. Requires the consent of a [`crate::SourceVerifier`].
     pub fn abandon_unreadable(
         fs: Arc<dyn FileSystem>,
         directory: &Path,
         node_id: NodeId,
         random_ids: [u64; 2],
     ) -> StorageResult<()> {
-        for path in [VERSION_FILE_NAME, IDENTITY_FILE_NAME].map(|name| directory.join(name)) {
-            if fs.read_file(&path).is_err_and(|error| StorageError::from(error).is_unreadable()) {
-                tracing::error!(?path, "replacing an unreadable file");
-                return Ok(fs.remove_file(&path)?);
-            }
+        if Disk::remove_unreadable_version_file(&*fs, directory)?
+            || remove_unreadable_file(&*fs, &directory.join(IDENTITY_FILE_NAME))?
+        {
+            return Ok(());
         }
         tracing::error!("the disk stays unreadable; rebuilding its replicas from their peers");
         Disk::open(fs, directory.into(), node_id, random_ids)?.abandon()

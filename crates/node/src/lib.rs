@@ -36,7 +36,7 @@ pub use open::{Node, OpenEngine, Opened, open_node};
 pub use peer_frame::{MAX_PEER_FRAME_BYTES, PeerFrame};
 pub use settings::NodeSettings;
 pub use shared_map::SharedMap;
-pub use unreadable_disk::can_rebuild_node;
+pub use unreadable_disk::{SourceVerifier, can_rebuild_node};
 pub use worker::{Worker, WorkerStatistics};
 pub use worker_assignment::WorkerAssignment;
 pub use zonemeta_replication::ReplicationSettings;

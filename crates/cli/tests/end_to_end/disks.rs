@@ -122,6 +122,51 @@ fn repair_a_flipped_bit_on_every_node_without_any_read() {
 }
 
 #[test]
+fn abandon_unreadable_disk_only_after_it_has_repaired_two_damaged_voters() {
+    let mut cluster = start_small_nodes();
+    let client = cluster.connect_http(0);
+    client.call_operation("create_bucket", json!({ "bucket": "photos", "stripe_count": 1 })).expect_success();
+    for index in 0..400 {
+        client.put_object("photos", &format!("key-{index}"), generate_content()).expect_version();
+    }
+    let directory = PathBuf::from(&cluster.nodes[2].data_dir);
+    let make_unreadable = |name: &str| {
+        fs::rename(directory.join(name), directory.join(format!("{name}.saved"))).unwrap();
+        // A read of this file at offset 0 fails with EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", directory.join(name)).unwrap();
+    };
+    restart_nodes(&mut cluster, |cluster, index| {
+        if index == 2 {
+            return ["identity", "cluster-version"].into_iter().for_each(make_unreadable);
+        }
+        let path = find_first_large_table(&cluster.nodes[index].data_dir).unwrap();
+        let length = path.metadata().unwrap().len();
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&vec![0; length as usize * 3 / 4], length / 8).unwrap();
+    });
+    let has_abandoned_disk = |log: &str| {
+        log.lines().any(|line| line.contains("replacing an unreadable file") && line.contains("identity"))
+    };
+    wait_until(|| {
+        // The other voters have restarted without this node, and elect no leader before a waiver.
+        cluster.run_cli(&["admin", "waive", "3", "--accept-data-loss"]);
+        let log = cluster.read_node_log(2);
+        assert!(!has_abandoned_disk(&log), "the node has abandoned the last intact copy: {log}");
+        if log.contains("keeping the unreadable disk") { Ok(()) } else { Err(log) }
+    });
+    // The damage must not keep the node from replacing `cluster-version`, whose error does not pass.
+    fs::rename(directory.join("identity.saved"), directory.join("identity")).unwrap();
+    cluster.wait_until_replicated();
+
+    cluster.kill_node(2);
+    make_unreadable("identity");
+    cluster.restart_node(2);
+    cluster.wait_until_replicated();
+    assert!(has_abandoned_disk(&cluster.read_node_log(2)));
+    assert_eq!(cluster.connect_http(2).list_all("photos", json!({})).0.len(), 400);
+}
+
+#[test]
 fn keep_accepting_writes_after_a_batch_delete_of_large_records() {
     let cluster = start_small_nodes();
     let client = cluster.connect_http(0);

@@ -2,8 +2,10 @@
 
 use std::path::Path;
 
-use zonemeta_node::can_rebuild_node;
-use zonemeta_protocol::{ClusterStatus, NodeId, NodeStatus, ShardId, ShardStatus};
+use zonemeta_node::{SourceVerifier, can_rebuild_node};
+use zonemeta_protocol::{
+    ClusterStatus, MonotonicTime, NodeId, NodeStatus, Reply, ShardId, ShardRequest, ShardStatus,
+};
 use zonemeta_replication::row_keys;
 use zonemeta_storage::memory::{EngineFailure, EngineFaults};
 use zonemeta_storage::{BLOCK_BYTES, FileSystem};
@@ -318,21 +320,9 @@ fn keep_leadership_after_replica_migrates_as_its_repair_ends() {
     cluster.assert_throughout(5 * SECOND, "the leader stays", |c| c.find_leader(SHARD) == Some(damaged));
 }
 
-/// The third node has the only intact copy of the rows, and would abandon it after 5 s of read errors at its start.
-#[test]
-#[should_panic(expected = "two damaged voters count as sources")]
-fn known_issue_abandon_unreadable_disk_beside_two_damaged_voters() {
-    let (mut cluster, [leader, successor, third]) = Cluster::start();
-    cluster.put_values(SHARD, 10, 1);
-    cluster.run_for(SECOND);
-    cluster[third].power_off();
-    let span = row_keys::iter_position_spans(&cluster.read_descriptor(SHARD).range).next().unwrap();
-    for node_id in [leader, successor] {
-        cluster[node_id].disk.engines.borrow().values().for_each(|engine| engine.damage_span(span.clone()));
-    }
-    cluster.run_for(5 * SECOND);
+fn build_status(cluster: &Cluster, down_id: NodeId) -> ClusterStatus {
     let build_shard_status = |id| {
-        let replica = cluster.find_replica(cluster.find_leader(id).unwrap_or(leader), id).unwrap();
+        let replica = cluster.find_replica(cluster.find_leader(id).unwrap(), id).unwrap();
         ShardStatus {
             id,
             leader: cluster.find_leader(id),
@@ -346,11 +336,70 @@ fn known_issue_abandon_unreadable_disk_beside_two_damaged_voters() {
         }
     };
     let build_node_status =
-        |id| NodeStatus { id, zone: String::new(), address: String::new(), is_live: id != third };
-    let status = ClusterStatus {
+        |id| NodeStatus { id, zone: String::new(), address: String::new(), is_live: id != down_id };
+    ClusterStatus {
         nodes: NODE_IDS.map(build_node_status).into(),
         controller: build_shard_status(ShardId::CONTROLLER),
         shards: vec![build_shard_status(SHARD)],
-    };
-    assert!(!can_rebuild_node(&status, third), "two damaged voters count as sources");
+    }
+}
+
+/// Runs `verifier` for up to 10 s on behalf of `down_id`. Returns whether that node would abandon its disk.
+fn run_source_verifier(cluster: &mut Cluster, verifier: &mut SourceVerifier, down_id: NodeId) -> bool {
+    (0..10).any(|_| {
+        let (now, status) = (MonotonicTime(0) + cluster.time, build_status(cluster, down_id));
+        assert!(can_rebuild_node(&status, down_id));
+        let is_verified = verifier.handle_status(now, Some(&status));
+        for shard_id in verifier.take_due_shards(now) {
+            let reply = cluster.call_leader(shard_id, ShardRequest::StartVerification);
+            if let Ok(Reply::VerificationStarted { log_index, .. }) = reply {
+                verifier.record_start(shard_id, log_index);
+            }
+        }
+        cluster.run_for(SECOND);
+        for node_id in verifier.list_polled_nodes() {
+            for replica in cluster.list_replicas(node_id) {
+                if let Some(digest) = replica.verification {
+                    verifier.record_digest(replica.shard_id, node_id, digest);
+                }
+            }
+        }
+        is_verified
+    })
+}
+
+/// Stops the third voter, and damages the same rows on `damaged_count` others. Returns the third voter.
+fn start_with_damaged_sources(damaged_count: usize) -> (Cluster, NodeId) {
+    let (mut cluster, nodes @ [.., third]) = Cluster::start();
+    cluster.put_values(SHARD, 10, 1);
+    cluster.run_for(SECOND);
+    cluster[third].power_off();
+    let span = row_keys::iter_position_spans(&cluster.read_descriptor(SHARD).range).next().unwrap();
+    for &node_id in &nodes[..damaged_count] {
+        cluster[node_id].disk.engines.borrow().values().for_each(|engine| engine.damage_span(span.clone()));
+    }
+    (cluster, third)
+}
+
+/// The third node has the only intact copy of the rows, and read errors at its start.
+#[test]
+fn keep_unreadable_disk_beside_two_damaged_voters() {
+    let (mut cluster, third) = start_with_damaged_sources(2);
+    cluster.run_for(5 * SECOND);
+    let mut verifier = SourceVerifier::new(third);
+    assert!(!run_source_verifier(&mut cluster, &mut verifier, third), "two damaged voters count as sources");
+    assert_eq!(verifier.find_damaged_shard(), Some(SHARD));
+    cluster[third].power_on();
+    cluster.assert_recovery();
+}
+
+#[test]
+fn abandon_unreadable_disk_once_a_damaged_voter_is_repaired() {
+    let (mut cluster, third) = start_with_damaged_sources(1);
+    let rule = cluster.network.hold_messages(SHARD, Kind::RowResponse);
+    cluster.run_for(5 * SECOND);
+    let mut verifier = SourceVerifier::new(third);
+    assert!(!run_source_verifier(&mut cluster, &mut verifier, third));
+    cluster.network.remove_rule(rule);
+    assert!(run_source_verifier(&mut cluster, &mut verifier, third));
 }
