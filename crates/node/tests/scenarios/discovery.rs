@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use zonemeta_protocol::{ClusterId, ClusterMap, NodeId, NodeInfo, Rejection, Reply, RequestBody, ShardId};
+use zonemeta_protocol::{
+    ClusterId, ClusterMap, Directives, MapDelta, NodeId, NodeInfo, Operation, Rejection, Reply, RequestBody,
+    ShardId,
+};
 
 use crate::harness::*;
 use crate::moves::move_to_new_node;
@@ -63,6 +66,61 @@ fn keep_and_use_stored_registry_that_a_start_could_not_read() {
     cluster.run_for(8 * SECOND);
     let map = cluster[NODE].get_node().unwrap().map.get_map();
     assert_eq!([9, 10, 11].map(|id| map.find_node(NodeId(id)).is_some()), [true; 3]);
+}
+
+/// Replaces the initial nodes, and restarts the new ones with `corrupt_count` corrupt `map` files. Returns whether each
+/// then finds the addresses of all three. The harness delivers packets without them, unlike a real network.
+fn find_peers_after_map_corruption(corrupt_count: usize) -> bool {
+    let (mut cluster, _) = Cluster::start();
+    let node_ids = NODE_IDS.map(|from| {
+        let to = move_to_new_node(&mut cluster, ShardId::CONTROLLER, from);
+        cluster.publish_descriptor(ShardId::CONTROLLER);
+        to
+    });
+    NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].power_off());
+    for node_id in node_ids {
+        // The harness changes maps only in memory, and directives also on the disk.
+        let version = cluster[node_id].get_node().unwrap().map.get_map().version + 1;
+        let map_delta = Some(MapDelta { version, ..MapDelta::default() });
+        cluster.send_directives(node_id, Directives { map_delta, ..Directives::default() });
+    }
+    cluster.run_for(SECOND);
+    cluster.discard_map_changes();
+    node_ids.into_iter().for_each(|node_id| cluster[node_id].power_off());
+    for &node_id in &node_ids[..corrupt_count] {
+        cluster[node_id]
+            .disk
+            .fs
+            .flip_bit(&cluster[node_id].settings.data_directory.join("map"), 100)
+            .unwrap();
+    }
+    node_ids.into_iter().for_each(|node_id| cluster[node_id].power_on());
+    for node_id in node_ids.into_iter().cycle().take(30) {
+        cluster[node_id].operations.clear();
+        cluster.run_for(2 * SECOND);
+        for operation in std::mem::take(&mut cluster[node_id].operations) {
+            if let Operation::CallNode { node_id, body } = operation
+                && node_ids.contains(&node_id)
+            {
+                _ = cluster.call_worker(node_id, *body);
+            }
+        }
+    }
+    node_ids.iter().all(|&node_id| {
+        let map = cluster[node_id].get_node().unwrap().map.get_map();
+        node_ids.iter().all(|&peer_id| map.find_node(peer_id).is_some())
+    })
+}
+
+#[test]
+fn find_peers_through_the_only_intact_map_file() {
+    assert!(find_peers_after_map_corruption(2));
+}
+
+#[test]
+#[should_panic(expected = "the nodes lack each other's addresses")]
+fn known_issue_find_no_peers_when_every_map_file_is_corrupt() {
+    assert!(find_peers_after_map_corruption(3), "the nodes lack each other's addresses");
 }
 
 #[test]
