@@ -30,3 +30,4 @@ nothing unless a live disk has lost writes.
 ## Test
 
 [The simulator's recoveries](simulated-recovery.md) use the command's requests, and waive nothing else for a recovered shard.
+`waive_awaited_arbiter_that_the_map_lacks` checks the waivers of one plan.

@@ -7,5 +7,5 @@ An independent model-run review of [the fix that hides reappeared records](delet
 - **Cause.** A recovered shard refused reads behind any fence. Only a reconciliation repeats a lost end, and version 5 has none.
 - **Fix.** It refuses them only once it is reconciled. At version 6, it serves nothing before that, so its answers are unchanged. At version 5, the rule protected
   nothing: a survivor with the fence has every delete before it, and one without the fence serves the reappeared record anyway.
-- **Limit.** As in 0.2.0, that fence blocks the bucket's writes until `admin upgrade`.
+- **Related.** That fence also [blocked the bucket's writes](stale-fence-refuses-writes.md).
 - **Test.** `serve_reads_behind_stale_fence_before_version_6`.

@@ -2,6 +2,7 @@
 
 mod backup;
 mod buckets;
+mod catalog;
 mod configure;
 mod dev;
 mod failure;

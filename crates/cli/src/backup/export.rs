@@ -15,12 +15,12 @@ use zonemeta_protocol::{
 };
 use zonemeta_storage::OsFileSystem;
 
-use super::catalog::list_entries;
 use super::format::{
     Bucket, FORMAT_VERSION, Header, Line, LineReader, MIN_FORMAT_VERSION, Object, encode_creation_token,
 };
 use super::progress::Progress;
 use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
+use crate::catalog::list_buckets;
 use crate::output::{OutputError, format_json, print_notice};
 use crate::session::Session;
 
@@ -98,15 +98,7 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
 
 /// Returns all buckets, sorted by name.
 async fn list_source_buckets(session: &Session, options: Options) -> Result<Vec<SourceBucket>> {
-    let mut buckets: Vec<(String, BucketInfo)> = Vec::new();
-    loop {
-        let start_after = buckets.last().map(|(name, _)| name.clone()).unwrap_or_default();
-        let entries = list_entries(&session.client, options, start_after).await?;
-        if entries.is_empty() {
-            break;
-        }
-        buckets.extend(entries.into_iter().filter_map(|entry| Some((entry.name, entry.current?))));
-    }
+    let buckets = list_buckets(&session.client, options).await?;
     let (shard_era, catalog_era) = crate::recover::fetch_eras(session).await?;
     let add_floor = |(name, info): (String, BucketInfo)| {
         let export_floor = compute_export_floor(info.version_base, shard_era, catalog_era);

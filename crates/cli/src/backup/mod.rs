@@ -1,6 +1,5 @@
 //! `zonemeta export` and `zonemeta import`.
 
-mod catalog;
 mod export;
 mod format;
 mod import;

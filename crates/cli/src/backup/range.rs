@@ -6,8 +6,8 @@ use anyhow::Result;
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{BucketLayout, CatalogEntry, Error, ErrorCode, HexBytes, Position, PositionRange};
 
-use super::catalog::fetch_entry;
 use super::format::{Bucket, encode_creation_token};
+use crate::catalog::fetch_entry;
 use crate::output::print_notice;
 
 #[derive(Clone, clap::Args)]

@@ -3,17 +3,12 @@
 
 use std::time::{Duration, Instant};
 
-use futures_util::{StreamExt, stream};
 use tokio::sync::watch;
 use zonemeta_client::{Client, Options};
-use zonemeta_protocol::{
-    BucketInfo, BucketLayout, BucketState, Operation, Output, PROBE_ATTEMPT, PositionRange, Reply, ShardId,
-    ShardRequest,
-};
+use zonemeta_protocol::{BucketInfo, PROBE_ATTEMPT};
 
-use super::catalog::fetch_entry;
+use crate::catalog::{fetch_entry, open_bucket};
 
-const CONCURRENT_STRIPE_COUNT: usize = 64;
 /// The delay after a pass over all shards is this multiple of its duration, within the two limits.
 const DELAY_FACTOR: u32 = 10;
 const MIN_DELAY: Duration = Duration::from_millis(500);
@@ -27,26 +22,8 @@ pub async fn extend_retention(client: Client, mut bucket: watch::Receiver<String
         if let Ok(entry) = fetch_entry(&client, Options::default(), name).await
             && let Some(BucketInfo { layout, .. }) = entry.current
         {
-            stream::iter(layout.iter_stripe_ranges())
-                .for_each_concurrent(CONCURRENT_STRIPE_COUNT, |range| extend_stripe(&client, layout, range))
-                .await;
+            let _ = open_bucket(&client, layout, PROBE_ATTEMPT).await;
         }
         tokio::time::sleep((started_at.elapsed() * DELAY_FACTOR).clamp(MIN_DELAY, MAX_DELAY)).await;
     }
-}
-
-async fn extend_stripe(client: &Client, layout: BucketLayout, mut range: PositionRange) {
-    while range.start < range.end {
-        let (position, state) = (range.start, BucketState::Open);
-        let request = ShardRequest::SetBucketState { position, layout, attempt: PROBE_ATTEMPT, state };
-        let Some(Reply::BucketState { shard_end, .. }) = fetch_reply(client, request).await else { return };
-        range.start = shard_end;
-    }
-}
-
-/// The client routes a request that has a position by that, and ignores its shard ID.
-async fn fetch_reply(client: &Client, request: ShardRequest) -> Option<Reply> {
-    let operation = Operation::CallShard { shard_id: ShardId::CONTROLLER, request: Box::new(request) };
-    let Ok(Output::Reply(reply)) = client.execute(operation, Options::default()).await else { return None };
-    Some(*reply)
 }

@@ -1,5 +1,6 @@
 //! `zonemeta admin recover`: gives a shard that has lost its quorum for good a new one.
 
+mod fences;
 mod report;
 
 use std::time::{Duration, Instant};
@@ -57,6 +58,7 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
         ShardReport::new(shard_id, outcome.unwrap_or_else(|error| Outcome::Failed { error }))
     };
     let (decisions, recovered_shards) = plan_shards(session, arguments.shard.map(ShardId)).await?;
+    let has_earlier_recovery = !recovered_shards.is_empty();
     let mut reports: Vec<_> =
         stream::iter(decisions).map(finish_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
     // The controller and the object shards wait for each other.
@@ -87,11 +89,21 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
     .await;
     reports.extend(earlier_reports.into_iter().flatten());
     let reports = report::print_reports(session, reports)?;
-    if reports.iter().any(ShardReport::is_executed)
+    let is_executed = reports.iter().any(ShardReport::is_executed);
+    if (is_executed || (has_earlier_recovery && !arguments.dry_run))
         && let Ok(status) = session.client.get_placement(None).await
         && status.cluster_version < VERSION_6
     {
         print_notice(UPGRADE_NOTICE);
+        if !arguments.dry_run {
+            let removal = tokio::time::timeout(timeout, fences::remove_stale_fences(&session.client));
+            if let Err(error) = removal.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                print_notice(format_args!(
+                    "Buckets whose deletion once failed may refuse writes ({error:#}). Repeat the command without \
+                     --shard once every shard serves."
+                ));
+            }
+        }
     }
     let is_refused = |outcome: &Outcome| arguments.shard.is_some() && matches!(outcome, Outcome::HasQuorum);
     let failure_count =

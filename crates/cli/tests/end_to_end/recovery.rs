@@ -4,16 +4,28 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::json;
+use zonemeta_client::{Client, ClientConfig, Options};
+use zonemeta_protocol::{
+    BucketState, ControlRequest, ControlResponse, Operation, Output, Reply, ShardId, ShardRequest,
+};
 
 use crate::cluster::DevCluster;
 use crate::compatibility::start_cluster_at_version_5;
 use crate::faults::BucketModel;
 use crate::http::get_array;
-use crate::process::{CommandOutput, send_signal, wait_until};
+use crate::process::{CommandOutput, TIMEOUT, send_signal, wait_until};
 
 /// A node that does not answer within the timeout counts as lost.
 fn run_recover(cluster: &DevCluster, arguments: &[&str]) -> CommandOutput {
     cluster.run_cli(&[&["admin", "recover", "--timeout", "30s"], arguments].concat())
+}
+
+fn wipe_two_zones(cluster: &mut DevCluster) {
+    [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
+    for index in [1, 2] {
+        fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
+        cluster.restart_node(index);
+    }
 }
 
 #[test]
@@ -24,11 +36,7 @@ fn recover_every_shard_and_controller_after_loss_of_two_zones() {
     let refusal = run_recover(&cluster, &["--shard", "1", "--accept-data-loss"]);
     assert!(refusal.exit_code == Some(1) && refusal.stdout.contains("a quorum is reachable"), "{refusal:?}");
 
-    [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
-    for index in [1, 2] {
-        fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
-        cluster.restart_node(index);
-    }
+    wipe_two_zones(&mut cluster);
     let group_count = 3 * 16 + 1;
     wait_until(|| {
         let output = run_recover(&cluster, &["--dry-run"]);
@@ -59,15 +67,82 @@ fn recover_every_shard_and_controller_after_loss_of_two_zones() {
     assert_eq!(min_floor, Some(1 << 46), "{}", export.stderr);
 }
 
+/// Returns a new bucket whose first deletion attempt has fenced the shard of `key`. If `is_recorded`, the catalog has that
+/// attempt as aborted, as if the shard had lost its end. Otherwise the catalog lacks it, as if the controller had lost it.
+#[tokio::main(flavor = "current_thread")]
+async fn create_fenced_bucket(cluster: &DevCluster, is_recorded: bool) -> String {
+    let name = cluster.connect_http(0).create_bucket();
+    cluster.connect_http(0).put_object(&name, "key", json!({})).expect_version();
+    let client = Client::new(ClientConfig::new(vec![cluster.nodes[0].address.clone()])).unwrap();
+    let execute_operation =
+        async |operation| client.execute(operation, Options::with_timeout(TIMEOUT)).await.unwrap();
+    let output = execute_operation(ControlRequest::GetBucket { name: name.clone() }.into()).await;
+    let Output::Reply(reply) = output else { panic!("output is {output:?}; expected a reply") };
+    let Reply::Control(response) = *reply else { panic!("reply is {reply:?}") };
+    let ControlResponse::Entry(entry) = *response else { panic!("response is {response:?}") };
+    let layout = entry.current.unwrap().layout;
+    let (bucket_id, position, attempt) = (layout.bucket_id, layout.locate_key("key"), 1);
+    let request =
+        Box::new(ShardRequest::SetBucketState { position, layout, attempt, state: BucketState::Fenced });
+    execute_operation(Operation::CallShard { shard_id: ShardId::CONTROLLER, request }).await;
+    if is_recorded {
+        let (is_empty, max_version_counter) = (false, 0);
+        for request in [
+            ControlRequest::BeginDeletion { name: name.clone(), bucket_id, last_attempt: 0 },
+            ControlRequest::DecideDeletion {
+                name: name.clone(),
+                bucket_id,
+                attempt,
+                is_empty,
+                max_version_counter,
+            },
+            ControlRequest::FinishDeletion { name: name.clone(), bucket_id, attempt },
+        ] {
+            execute_operation(request.into()).await;
+        }
+    }
+    name
+}
+
+fn put_after_recovery_of_fenced_bucket_at_version_5(is_recorded: bool) {
+    let mut cluster = start_cluster_at_version_5();
+    let bucket = create_fenced_bucket(&cluster, is_recorded);
+    cluster.wait_until_replicated();
+    wipe_two_zones(&mut cluster);
+    // A recovery that omits the controller waits for it until its timeout.
+    wait_until(|| {
+        let output = run_recover(&cluster, &["--dry-run"]);
+        if output.stdout.contains("in the controller") { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    wait_until(|| {
+        let output = run_recover(&cluster, &["--accept-data-loss", "--json"]);
+        // Only a repetition that finds no further shard without a leader omits `survivor` and reports the controller.
+        let is_complete = output.stdout.contains(r#""recovered""#) && !output.stdout.contains("survivor");
+        if output.exit_code == Some(0) && is_complete { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    let client = cluster.connect_http(0);
+    client.get_object(&bucket, "key").expect_version();
+    let options = if is_recorded { json!({}) } else { json!({ "timeout_ms": 1000 }) };
+    let body = client.put_object(&bucket, "key", options).body;
+    assert!(body["version"].is_u64(), "the bucket refuses writes: {body}");
+}
+
+#[test]
+fn remove_fence_of_aborted_deletion_after_recovery_at_cluster_version_5() {
+    put_after_recovery_of_fenced_bucket_at_version_5(true);
+}
+
+#[test]
+#[should_panic(expected = "the bucket refuses writes")]
+fn known_issue_keep_fence_of_lost_deletion_at_cluster_version_5() {
+    put_after_recovery_of_fenced_bucket_at_version_5(false);
+}
+
 #[test]
 fn ask_for_upgrade_after_recovery_at_cluster_version_5() {
     let mut cluster = start_cluster_at_version_5();
     cluster.wait_until_replicated();
-    [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
-    for index in [1, 2] {
-        fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
-        cluster.restart_node(index);
-    }
+    wipe_two_zones(&mut cluster);
     let output = wait_until(|| {
         let output = run_recover(&cluster, &["--shard", "0", "--accept-data-loss"]);
         if output.stdout.contains("recovered from node 1") { Ok(output) } else { Err(format!("{output:?}")) }
