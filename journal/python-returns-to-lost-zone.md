@@ -23,11 +23,16 @@ An expiry per endpoint was rejected: each of many lost endpoints would cost a ti
 
 ## Cost
 
-While nodes reject requests, a lost zone still costs one timeout every 30 s. The client does not know the zones, so a call can meet
-several unknown hung endpoints in a row. Four or more can use up the default timeout.
+While nodes reject requests, a lost zone still costs one timeout every 30 s.
 
 ## Test
 
-`python/tests/test_endpoint_selection.py`. `test_pass_five_consecutive_hung_endpoints_in_one_call` is an expected failure for the
-last cost. The order is random, so with a long list of which a third hangs, at most one client in 243 meets five in a row. No fix was
-tried: shorter attempts would fail calls that only wait for an election, and concurrent probes would need a thread each.
+`python/tests/test_endpoint_selection.py`.
+
+## Several hung endpoints in a row
+
+The client does not know the zones, and each hung endpoint cost one attempt, so five in a row used up a call's 10 s.
+After a timeout, background threads now send `GET /health` to the eight endpoints after the next one. If the next attempt times out too,
+the client prefers those without a failed check. That costs up to eight threads and connections per timeout of the current endpoint.
+About 18 hung endpoints in a row still use up a call. Shorter attempts were rejected: they would fail calls that wait for an election.
+The test is `test_pass_five_consecutive_hung_endpoints_in_one_call`.

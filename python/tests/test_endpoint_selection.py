@@ -2,6 +2,7 @@
 
 import json
 import random
+import threading
 import time
 
 import pytest
@@ -22,10 +23,15 @@ class MockNodes:
         monkeypatch.setattr(time, "monotonic", lambda: self.now_s)
         monkeypatch.setattr(time, "sleep", self.advance_time)
         monkeypatch.setattr(ConnectionPool, "post_request", lambda *arguments: self.answer_request(*arguments))
+        monkeypatch.setattr(ConnectionPool, "check_health", lambda pool, _: self.check_health(pool))
+        monkeypatch.setattr(threading.Thread, "start", threading.Thread.run)
         self.client = zonemeta.Client([f"{host}:1" for host in hosts])
 
     def advance_time(self, duration_s):
         self.now_s += duration_s
+
+    def check_health(self, pool):
+        return self.states.get(pool.endpoint[0]) in (None, "idle")
 
     def answer_request(self, pool, _path, body, timeout_s, _connect_timeout_s):
         request, state = json.loads(body), self.states.get(pool.endpoint[0])
@@ -88,8 +94,9 @@ def test_keep_the_endpoint_after_a_late_failure_of_an_earlier_one(monkeypatch):
     assert nodes.delete_objects(0.001) == "aabcc"
 
 
-@pytest.mark.xfail(reason="known issue", raises=zonemeta.OutcomeUnknown, strict=True)
-def test_pass_five_consecutive_hung_endpoints_in_one_call(monkeypatch):
+@pytest.mark.parametrize("state", ["hung", "cut_off"])
+@pytest.mark.parametrize(("lost_hosts", "expected"), [("abcde", "abf"), ("abcdefghijklmn", "abko")])
+def test_pass_five_consecutive_hung_endpoints_in_one_call(monkeypatch, state, lost_hosts, expected):
     nodes = MockNodes("abcdefghijklmno", monkeypatch)
-    nodes.states = dict.fromkeys("abcde", "hung") | dict.fromkeys("fghijklmno", "idle")
-    nodes.delete_objects(0.001)
+    nodes.states = dict.fromkeys("abcdefghijklmno", "idle") | dict.fromkeys(lost_hosts, state)
+    assert nodes.delete_objects(0.001) == expected

@@ -16,6 +16,14 @@ ADDRESSES = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", 1))]
 TIMEOUT_S = 60
 
 
+@pytest.fixture(autouse=True)
+def join_health_checks():
+    """The checks of an earlier test would use this test's mock sockets."""
+    for thread in threading.enumerate():
+        if thread.name == "zonemeta-health":
+            thread.join()
+
+
 def test_keep_the_result_of_a_lookup_that_outlasts_its_caller(monkeypatch):
     results, threads = queue.Queue(), queue.Queue()
 

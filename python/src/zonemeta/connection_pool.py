@@ -10,6 +10,7 @@ import selectors
 import socket
 import ssl
 import time
+from http import HTTPStatus
 from urllib.parse import urlsplit
 
 import httptools
@@ -71,11 +72,20 @@ class ConnectionPool:
 
     def post_request(self, path: str, body: bytes, timeout_s: float, connect_timeout_s: float = math.inf) -> Response:
         """The response's body is truncated if the node closed the connection."""
+        return self._send_request(f"POST {path}", body, timeout_s, connect_timeout_s)
+
+    def check_health(self, timeout_s: float) -> bool:
+        try:
+            return self._send_request("GET /health", b"", timeout_s, timeout_s).status == HTTPStatus.OK
+        except (OSError, ValueError):
+            return False
+
+    def _send_request(self, method_and_path: str, body: bytes, timeout_s: float, connect_timeout_s: float) -> Response:
         if self._is_closed:
             raise ValueError("the client is closed")
         deadline, pid, call_id = time.monotonic() + timeout_s, os.getpid(), os.urandom(8).hex()
         connection, address = self._take_idle_connection() or self._open_connection(min(timeout_s, connect_timeout_s))
-        header = f"POST {path} HTTP/1.1\r\nHost: {self.endpoint}\r\n{CALL_ID_HEADER}: {call_id}\r\n"
+        header = f"{method_and_path} HTTP/1.1\r\nHost: {self.endpoint}\r\n{CALL_ID_HEADER}: {call_id}\r\n"
         is_reusable = False
         try:
             set_deadline(connection, deadline)

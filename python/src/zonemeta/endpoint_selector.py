@@ -4,6 +4,8 @@ import math
 
 # After an endpoint is found unresponsive, a failure leads to no unresponsive one for this long while another remains.
 PROBE_INTERVAL_S = 30
+# The number of endpoints whose health is checked after a timeout.
+HEALTH_CHECK_COUNT = 8
 
 
 class EndpointSelector:
@@ -20,9 +22,23 @@ class EndpointSelector:
         self._served_at = [-math.inf] * endpoint_count
         # When each endpoint was last unresponsive, or None if it has served a request since.
         self._unresponsive_at: list[float | None] = [None] * endpoint_count
+        # Whether the latest health check of each endpoint has failed or is unanswered.
+        self._is_suspect = [False] * endpoint_count
 
     def record_service(self, index: int, now: float) -> None:
         self._served_at[index], self._unresponsive_at[index] = now, None
+        self.clear_suspicion(index)
+
+    def clear_suspicion(self, index: int) -> None:
+        self._is_suspect[index] = False
+
+    def suspect_next_endpoints(self) -> list[int]:
+        """Returns the endpoints that follow the current one, for a health check."""
+        count, current = len(self._served_at), self.index
+        indexes = [(current + offset) % count for offset in range(1, min(count, HEALTH_CHECK_COUNT + 1))]
+        for index in indexes:
+            self._is_suspect[index] = True
+        return indexes
 
     def record_unresponsive(self, index: int, sent_at: float, now: float) -> bool:
         """Returns False if the endpoint has served other requests since `sent_at`, and so only waits for a shard."""
@@ -30,13 +46,17 @@ class EndpointSelector:
             self._unresponsive_at[index] = now
         return is_unresponsive
 
-    def leave_endpoint(self, index: int, now: float) -> None:
-        """Has no effect if an earlier failure has already left `index`."""
+    def leave_endpoint(self, index: int, now: float) -> bool:
+        """Returns False, and has no effect, if an earlier failure has already left `index`."""
         count = len(self._served_at)
         times = {other: time for other, time in enumerate(self._unresponsive_at) if time is not None}
         rotation = [(index + offset) % count for offset in range(1, count + 1)]
+        # A node that is not ready may still serve, so a failed check matters only after an unresponsive endpoint.
+        if index in times:
+            rotation.sort(key=self._is_suspect.__getitem__)
         next_index = next((other for other in rotation if other not in times), None)
         if next_index is None or (times and now - max(times.values()) >= PROBE_INTERVAL_S):
             next_index = min(times, key=times.__getitem__)
-        if self.index == index:
+        if is_current := self.index == index:
             self.index = next_index
+        return is_current

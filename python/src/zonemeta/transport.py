@@ -1,8 +1,10 @@
 """Sends one attempt of an operation to one node."""
 
+import contextlib
 import os
 import random
 import ssl
+import threading
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -71,6 +73,7 @@ class Transport:
             sum(isinstance(result, RetryLater | OutcomeUnknown) for result in results),
             time.monotonic(),
         )
+        is_slow, is_unresponsive = now - sent_at >= min(timeout_s, connect_timeout_s) / 2, False
         if failure_count < len(results):
             self._selector.record_service(index, now)
         # A node that is cut off answers only near the end of `timeout_s`.
@@ -78,9 +81,21 @@ class Transport:
             is_unresponsive = self._selector.record_unresponsive(index, sent_at, now)
             if is_unresponsive and address is not None:
                 pool.resolver.demote_address(address)
-        if failure_count > 0:
-            self._selector.leave_endpoint(index, now)
+        if failure_count > 0 and self._selector.leave_endpoint(index, now) and is_unresponsive and is_slow:
+            self._start_health_checks(min(timeout_s, connect_timeout_s))
         return result
+
+    def _start_health_checks(self, timeout_s: float) -> None:
+        """The checks run during the next attempt. If that times out too, the client skips the other hung endpoints."""
+
+        def check_endpoint(index: int) -> None:
+            if self._pools[index].check_health(timeout_s):
+                self._selector.clear_suspicion(index)
+
+        # No thread can start during the interpreter's exit, or at the limit of the process.
+        with contextlib.suppress(RuntimeError):
+            for index in self._selector.suspect_next_endpoints():
+                threading.Thread(target=check_endpoint, args=(index,), name="zonemeta-health", daemon=True).start()
 
     def _prefetch_addresses(self) -> None:
         """Lets a failover do without name servers. The constructor starts no thread, as a fork may follow it."""
