@@ -30,6 +30,8 @@ pub(crate) struct Buckets {
     lookups: FxHashMap<LookupKey, Lookup>,
     /// The scans of all listings of many stripes.
     pub scan_count: Arc<std::sync::atomic::AtomicUsize>,
+    /// The estimated size of the calls of all outcome searches in deleted buckets.
+    pub search_bytes: Arc<std::sync::atomic::AtomicUsize>,
     pub repetition_counts: RepetitionCounts,
     /// The lookups that found a bucket since the latest pass over the catalog ended.
     miss_count: usize,

@@ -109,6 +109,7 @@ impl ObjectTask {
                 let Some((bucket, may_hold_outcome)) = search.handle_result(tag, result) else {
                     return Ok(None);
                 };
+                self.search = None;
                 self.resolver.skip_to_bucket(&bucket);
                 if !may_hold_outcome {
                     return self.call_next_bucket(context, event);

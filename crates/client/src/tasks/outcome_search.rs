@@ -3,6 +3,9 @@
 //! A deleted bucket executes no write and fences no ID, so the order of the calls is free. A write sends copies of
 //! itself, which lack the signature of these buckets: a lookup would fence its ID in one that a recovery has reopened.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use zonemeta_protocol::{BucketInfo, ShardRequest};
 
 use super::context::Context;
@@ -13,18 +16,23 @@ pub(super) const FIRST_SEARCH_TAG: u32 = 2;
 /// Fewer buckets are asked in turn.
 const MIN_BUCKET_COUNT: usize = 4;
 const MAX_BUCKET_COUNT: usize = 512;
-/// Limits the copies of a large write.
-const MAX_COPIED_BYTES: usize = 4 << 20;
+/// Limits the calls of all searches of one client. Beyond it, each search has one call at a time.
+const MAX_SEARCH_BYTES: usize = 4 << 20;
+/// The state of a call, its timer and its position.
+const CALL_OVERHEAD_BYTES: usize = 2 << 10;
 
 pub(super) struct OutcomeSearch {
     /// Oldest first. It ends at the oldest bucket that has not answered `BucketDeleted`.
     buckets: Vec<BucketInfo>,
     is_found: bool,
     unanswered_count: usize,
+    /// The part of `total_bytes` that this search holds until it is dropped.
+    reserved_bytes: usize,
+    total_bytes: Arc<AtomicUsize>,
 }
 
 impl OutcomeSearch {
-    /// Returns `None` if `deleted` is too short for a search.
+    /// Returns `None` if `deleted` is too short for a search, or [`MAX_SEARCH_BYTES`] admits no concurrent calls.
     pub fn start_calls(
         context: &mut Context,
         deleted: &[BucketInfo],
@@ -33,12 +41,25 @@ impl OutcomeSearch {
         if deleted.len() < MIN_BUCKET_COUNT {
             return None;
         }
-        let copy_count = MAX_COPIED_BYTES / build_request(&deleted[0]).estimate_size_bytes(1);
-        let buckets: Vec<_> = deleted.iter().take(copy_count.clamp(1, MAX_BUCKET_COUNT)).cloned().collect();
+        let total_bytes = Arc::clone(&context.buckets.search_bytes);
+        let call_bytes = CALL_OVERHEAD_BYTES + build_request(&deleted[0]).estimate_size_bytes(0);
+        let call_count = (MAX_SEARCH_BYTES - total_bytes.load(Ordering::Relaxed)) / call_bytes;
+        if call_count <= 1 {
+            return None;
+        }
+        let buckets: Vec<_> = deleted.iter().take(call_count.min(MAX_BUCKET_COUNT)).cloned().collect();
+        let (unanswered_count, reserved_bytes) = (buckets.len(), buckets.len() * call_bytes);
+        total_bytes.fetch_add(reserved_bytes, Ordering::Relaxed);
         for (tag, bucket) in (FIRST_SEARCH_TAG..).zip(&buckets) {
             context.start_call(tag, CallRequest::Positioned(build_request(bucket)));
         }
-        Some(Box::new(OutcomeSearch { unanswered_count: buckets.len(), buckets, is_found: false }))
+        Some(Box::new(OutcomeSearch {
+            buckets,
+            is_found: false,
+            unanswered_count,
+            reserved_bytes,
+            total_bytes,
+        }))
     }
 
     /// After the last result, returns a bucket and whether it may hold the outcome. No older one does.
@@ -49,5 +70,11 @@ impl OutcomeSearch {
         }
         self.unanswered_count -= 1;
         Some((self.buckets.pop_if(|_| self.unanswered_count == 0)?, self.is_found))
+    }
+}
+
+impl Drop for OutcomeSearch {
+    fn drop(&mut self) {
+        self.total_bytes.fetch_sub(self.reserved_bytes, Ordering::Relaxed);
     }
 }

@@ -101,6 +101,26 @@ fn search_many_deleted_buckets_in_few_round_trips() {
 }
 
 #[test]
+fn limit_the_requests_of_concurrent_outcome_searches() {
+    let mut harness = Harness::new_warm(build_settings(), build_entry(&Vec::from_iter(1..300), Some(300)));
+    // The last write shows that the earlier ones have released their share of the limit.
+    for (write_count, max_round_count) in [(50, usize::MAX), (1, 10)] {
+        for _ in 0..write_count {
+            // Immediate retries bypass the window, so every call is visible as a request.
+            let options = build_options(5000, u32::MAX, RetryPolicy::Immediate);
+            harness.submit_with_options(build_put(Some(build_request_id())), options);
+        }
+        assert!(harness.requests.len() <= 2100, "the request count is {}", harness.requests.len());
+        let round_count = harness
+            .answer_in_rounds(|sent| if sent.get_bucket_id() == 250 { Ok(COMMITTED) } else { DELETED });
+        assert!(round_count <= max_round_count, "round_count is {round_count}");
+        for _ in 0..write_count {
+            assert!(matches!(harness.take_output(), Output::Written(_)));
+        }
+    }
+}
+
+#[test]
 fn skip_earlier_deleted_buckets_for_generated_request_id() {
     let mut harness = Harness::new_warm(build_settings(), build_entry(&[1, 2], Some(3)));
     harness.submit(build_put(None));
