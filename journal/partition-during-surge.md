@@ -13,6 +13,20 @@
 Nearly all failures are timeouts, and no answer was wrong. If the zone loses power instead, at least half of each second's operations succeed, and all shards are writable after 9 s.
 
 **Presumed cause.** The isolated nodes answer, so they never become suspect, and stay entry nodes. A call leaves its entry node after three redirects, which puts the other connections into use. Clients sent 11 requests per operation.
-The connections were not counted, and no fix was tried. The fix for larger clusters stays, because without it 18 or more nodes collapse with no fault at all.
+The connections were not counted. The fix for larger clusters stays, because without it 18 or more nodes collapse with no fault at all.
+
+**An attempt, not yet kept.** Three changes to the client:
+
+1. In `routing/peers.rs`, a pong, a map, `NotLeader`, `WrongShard` or `Indeterminate` may still release the entry node, but no longer sets `is_network_idle`. An isolated node presumably reports no queue.
+2. In `handle_redirect`, an entry node that names no leader, and has served no call since that request was sent, is replaced by the call's next member, if that is in another zone and not suspect.
+3. `select_relaying_peer` ignores `MAX_ENTRY_HOP_COUNT`, so a call stays with the entry node after three redirects.
+
+| Client | Worst second from 14 on | Second 23, of about 10,800 | Timed out |
+|---|--:|--:|--:|
+| Unchanged | 411 | 5,871 | 51% |
+| Changes 1 and 2 | 1,003 | 7,165 | 50% |
+| All three | 10,591 | 10,659 | 6.6% |
+
+One run each, on four reserved cores. Change 3 was not measured alone, and no regression test was run. With it, a call may loop at an entry node that redirects one shard while it serves others.
 
 **Test.** `test_partition_during_surge_ends_within_ten_seconds` is the expected failure.

@@ -22,6 +22,19 @@ reach their target when the proxy sees half of it. The proxy's window stays open
 An independent model-run review ran `congestion-immediate.toml --proxies 3`, with a zone paused in the surge's fifth second. From the surge's second second to its end, at most 5 of 10,800 operations succeeded per second,
 before and after this fix. 95% of the failures were `retry_later`, and service was normal 2 s after the surge.
 
-**Presumed cause.** Immediate retries bypass the callers' windows, so nothing shortens the queue, and the proxies' windows close. A request does not carry its retry policy, so a proxy cannot treat them differently. No fix was tried.
+**Presumed cause.** Immediate retries bypass the callers' windows, so nothing shortens the queue, and the proxies' windows close. A request does not carry its retry policy, so a proxy cannot treat them differently.
+
+**An attempt, not yet kept.** Two changes:
+
+1. While `should_coalesce_packets` holds for a proxy's client, `get_write_interval` in `proxy/native.rs` spaces the writes to a caller by the window's `shared_delay`, up to 255 ms.
+2. The proxy's calls bypass its window: `needs_admission` is false.
+
+| Proxy | Successes in seconds 12 and 13 | Per second from 14 to 17 |
+|---|--:|--:|
+| Unchanged | 2 | 2 to 5 |
+| Change 1 | 0 | 3 to 5 |
+| Both | 20,259 | At least 10,683 |
+
+One run each, on four reserved cores. The experiment disabled the window of every client; a fix may do so only for native callers, which have their own. Change 2 was not measured alone, and no regression test was run.
 
 **Test.** `test_proxies_serve_immediate_retries_on_a_congested_network` is the expected failure.
