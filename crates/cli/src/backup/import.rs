@@ -58,10 +58,11 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         options: Options::with_timeout(timeout),
         restore_deleted: arguments.restore_deleted,
         filter: RangeFilter::new(
-            session.client.clone(),
+            session.client.with_timeout(timeout),
             Options::with_timeout(timeout),
             arguments.range.clone(),
-        ),
+        )
+        .await?,
         current_bucket,
         sender,
         completions,

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use zonemeta_client::{Client, Options};
-use zonemeta_protocol::{BucketLayout, CatalogEntry, Error, ErrorCode, HexBytes, Position, PositionRange};
+use zonemeta_protocol::{
+    BucketLayout, CatalogEntry, Error, ErrorCode, HexBytes, Position, PositionRange, VERSION_6,
+};
 
 use super::format::{Bucket, encode_creation_token};
 use crate::catalog::fetch_entry;
@@ -48,11 +50,17 @@ enum BucketAction {
 
 /// The catalog does not record which files were imported into a bucket. One with another token than `exported_token`
 /// may therefore be a successor that must stay without the file's objects, or a copy that has lost them.
-fn choose_action(entry: &CatalogEntry, exported_token: Option<&HexBytes>, is_forced: bool) -> BucketAction {
+fn choose_action(
+    entry: &CatalogEntry,
+    exported_token: Option<&HexBytes>,
+    is_forced: bool,
+    is_upgraded: bool,
+) -> BucketAction {
     let is_exported = |bucket| exported_token == Some(&encode_creation_token(bucket));
-    // A recovery of the controller can lose a bucket that was never deleted.
+    // A recovery of the controller can lose a bucket that was never deleted. Entries enter its era only from cluster
+    // version 6 on.
     let is_deleted = entry.deleted.iter().any(is_exported)
-        || (entry.get_era() == 0 && entry.get_max_deleted_version() > 0);
+        || (is_upgraded && entry.get_era() == 0 && entry.get_max_deleted_version() > 0);
     match &entry.current {
         Some(bucket) if is_forced || is_exported(bucket) => BucketAction::Restore(bucket.layout),
         None if is_deleted && !is_forced => BucketAction::Skip,
@@ -64,6 +72,7 @@ pub struct RangeFilter {
     client: Client,
     options: Options,
     arguments: RangeArguments,
+    is_upgraded: bool,
     /// The `creation_token` of each `bucket` line.
     exported_tokens: HashMap<String, Option<HexBytes>>,
     actions: HashMap<String, BucketAction>,
@@ -73,8 +82,16 @@ pub struct RangeFilter {
 
 impl RangeFilter {
     /// Returns `None` without `--range`.
-    pub fn new(client: Client, options: Options, arguments: RangeArguments) -> Option<RangeFilter> {
-        (!arguments.ranges.is_empty()).then(|| RangeFilter {
+    pub async fn new(
+        client: Client,
+        options: Options,
+        arguments: RangeArguments,
+    ) -> Result<Option<RangeFilter>> {
+        if arguments.ranges.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some(RangeFilter {
+            is_upgraded: client.get_placement(None).await?.cluster_version >= VERSION_6,
             client,
             options,
             arguments,
@@ -82,7 +99,7 @@ impl RangeFilter {
             actions: HashMap::new(),
             refused_bucket_count: 0,
             first_refused_line: u64::MAX,
-        })
+        }))
     }
 
     pub fn record_bucket(&mut self, bucket: &Bucket) {
@@ -120,7 +137,7 @@ impl RangeFilter {
         }
         let entry = fetch_entry(&self.client, self.options, bucket.to_owned()).await?;
         let is_forced = self.arguments.restored_buckets.contains(&entry.name);
-        let action = choose_action(&entry, self.get_exported_token(bucket), is_forced);
+        let action = choose_action(&entry, self.get_exported_token(bucket), is_forced, self.is_upgraded);
         if action == BucketAction::Skip {
             print_notice(format_args!("Ignoring bucket {bucket:?}: it was deleted."));
         }
@@ -188,13 +205,14 @@ mod tests {
         let bucket = BucketInfo::new(LAYOUT, Timestamp(0), 7);
         let token = encode_creation_token(&bucket);
         let mut entry = CatalogEntry::default();
-        assert_eq!(choose_action(&entry, Some(&token), false), BucketAction::Refuse(None));
+        assert_eq!(choose_action(&entry, Some(&token), false, true), BucketAction::Refuse(None));
         entry.purged.max_version = 1;
-        assert_eq!(choose_action(&entry, Some(&token), false), BucketAction::Skip);
+        assert_eq!(choose_action(&entry, Some(&token), false, true), BucketAction::Skip);
+        assert_eq!(choose_action(&entry, Some(&token), false, false), BucketAction::Refuse(None));
         entry.version = CONTROLLER_COUNTS_PER_ERA;
-        assert_eq!(choose_action(&entry, Some(&token), false), BucketAction::Refuse(None));
+        assert_eq!(choose_action(&entry, Some(&token), false, true), BucketAction::Refuse(None));
         entry.deleted.push(bucket);
-        assert_eq!(choose_action(&entry, Some(&token), false), BucketAction::Skip);
-        assert_eq!(choose_action(&entry, Some(&token), true), BucketAction::Refuse(None));
+        assert_eq!(choose_action(&entry, Some(&token), false, true), BucketAction::Skip);
+        assert_eq!(choose_action(&entry, Some(&token), true, true), BucketAction::Refuse(None));
     }
 }

@@ -373,6 +373,17 @@ fn export_format_1_before_upgrade_and_require_decision_for_its_range() {
     assert_eq!(counts["imported_count"], 1);
 }
 
+/// At this version, a recovery of the controller that has lost a recreation leaves the same catalog entry.
+#[test]
+fn refuse_range_of_absent_bucket_before_upgrade() {
+    let cluster = start_cluster_at_version_5();
+    cluster.wait_until_replicated();
+    let (bucket, text) = export_deleted_key(&cluster);
+    run_line(&cluster, &format!("bucket delete {bucket}")).expect_success();
+    import_full_range(&cluster, &text, "").expect_failure(4, "it does not exist");
+    import_full_range(&cluster, &text, &format!("--skip-bucket {bucket}")).expect_success();
+}
+
 #[test]
 fn restore_an_empty_shard_and_undo_no_delete_of_another() {
     let (mut cluster, directory) = (DevCluster::start(6), tempfile::tempdir().unwrap());
