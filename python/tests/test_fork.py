@@ -1,7 +1,13 @@
 """One client in several processes, against a real cluster."""
 
 import multiprocessing
+import os
+import socket
+import threading
+import time
 import uuid
+
+import pytest
 
 import zonemeta
 from conftest import TIMEOUT_S
@@ -32,3 +38,18 @@ def test_give_each_process_its_own_responses(cluster):
 def test_node_repeats_the_call_id_of_an_error(cluster):
     response = ConnectionPool(cluster.http_addresses[0], None, 0).post_request("/v1/get_object", b"{}", TIMEOUT_S)
     assert response.status == 400 and response.call_id is not None
+
+
+def test_finish_health_checks_before_a_fork(monkeypatch):
+    check_finished = threading.Event()
+
+    def check_health(_pool, _timeout_s):
+        time.sleep(0.5)
+        check_finished.set()
+
+    monkeypatch.setattr(ConnectionPool, "check_health", check_health)
+    with socket.create_server(("127.0.0.1", 0)) as silent_server, pytest.raises(zonemeta.RetryLater):
+        zonemeta.Client(2 * [f"127.0.0.1:{silent_server.getsockname()[1]}"], timeout_s=0.02).get_object("photos", "key")
+    if (pid := os.fork()) == 0:
+        os._exit(0 if check_finished.is_set() else 1)
+    assert os.waitpid(pid, 0)[1] == 0

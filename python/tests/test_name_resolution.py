@@ -9,7 +9,7 @@ import time
 import pytest
 
 import zonemeta
-from zonemeta import connection_pool
+from zonemeta import background_threads, connection_pool
 from zonemeta.resolver import Resolver
 
 ADDRESSES = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", 1))]
@@ -19,9 +19,7 @@ TIMEOUT_S = 60
 @pytest.fixture(autouse=True)
 def join_health_checks():
     """The checks of an earlier test would use this test's mock sockets."""
-    for thread in threading.enumerate():
-        if thread.name == "zonemeta-health":
-            thread.join()
+    background_threads.join_threads()
 
 
 def test_keep_the_result_of_a_lookup_that_outlasts_its_caller(monkeypatch):

@@ -1,10 +1,10 @@
 """Sends one attempt of an operation to one node."""
 
 import contextlib
+import functools
 import os
 import random
 import ssl
-import threading
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from zonemeta.background_threads import start_thread
 from zonemeta.connection_pool import ConnectError, ConnectionPool
 from zonemeta.endpoint_selector import EndpointSelector
 from zonemeta.errors import OutcomeUnknown, RetryLater, build_error
@@ -95,7 +96,7 @@ class Transport:
         # No thread can start during the interpreter's exit, or at the limit of the process.
         with contextlib.suppress(RuntimeError):
             for index in self._selector.suspect_next_endpoints():
-                threading.Thread(target=check_endpoint, args=(index,), name="zonemeta-health", daemon=True).start()
+                start_thread(functools.partial(check_endpoint, index))
 
     def _prefetch_addresses(self) -> None:
         """Lets a failover do without name servers. The constructor starts no thread, as a fork may follow it."""
