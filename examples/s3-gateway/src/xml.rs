@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use http::{HeaderMap, Method, header};
 use quick_xml::Reader;
-use quick_xml::events::Event;
+use quick_xml::events::{BytesDecl, Event};
 use s3s::service::S3Service;
 use s3s::{Body, HttpError, HttpRequest, HttpResponse, S3Result, s3_error};
 
@@ -26,13 +26,16 @@ impl XmlBody {
             "PutBucketVersioning" => &["MfaDelete", "Status"],
             _ => return Ok(()),
         };
-        let (mut reader, mut depth) = (Reader::from_reader(&*self.0), 0);
+        self.check_charset(headers)?;
+        let (mut reader, mut depth, mut is_in_key) = (Reader::from_reader(&*self.0), 0, false);
         reader.config_mut().expand_empty_elements = true;
         loop {
             match reader.read_event().map_err(|error| s3_error!(MalformedXML, "{error}"))? {
+                Event::Decl(declaration) => self.check_declaration(&declaration)?,
                 Event::Start(element) => {
                     depth += 1;
                     let name = String::from_utf8_lossy(element.name().0);
+                    is_in_key = name == "Key";
                     // s3s skips an unknown child of the root, and refuses an unknown element below that.
                     if depth == 2 && !supported_names.contains(&&*name) {
                         return Err(s3_error!(
@@ -41,7 +44,14 @@ impl XmlBody {
                         ));
                     }
                 }
-                Event::End(_) => depth -= 1,
+                Event::End(_) => (depth, is_in_key) = (depth - 1, false),
+                // In XML it means a line feed, but a client that does not escape it means a carriage return.
+                Event::Text(text) if is_in_key && text.contains(&b'\r') => {
+                    return Err(s3_error!(
+                        NotImplemented,
+                        "a literal carriage return in Key is not supported; use &#13;, or &#10; for a line feed"
+                    ));
+                }
                 // s3s skips such a section like a comment, so a deletion would name another key.
                 Event::CData(_) => {
                     return Err(s3_error!(
@@ -52,6 +62,38 @@ impl XmlBody {
                 Event::Eof => return Ok(()),
                 _ => {}
             }
+        }
+    }
+
+    fn check_charset(&self, headers: &HeaderMap) -> S3Result<()> {
+        for content_type in headers.get_all(header::CONTENT_TYPE) {
+            for parameter in String::from_utf8_lossy(content_type.as_bytes()).split(';') {
+                if let Some((name, value)) = parameter.split_once('=')
+                    && name.trim().eq_ignore_ascii_case("charset")
+                {
+                    self.check_encoding(value.trim().trim_matches('"'))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_declaration(&self, declaration: &BytesDecl) -> S3Result<()> {
+        // XML 1.1 also normalizes U+0085 and U+2028 to a line feed.
+        if declaration.version().is_ok_and(|version| *version == *b"1.1") {
+            return Err(s3_error!(NotImplemented, "the XML version is 1.1; expected 1.0"));
+        }
+        let encoding =
+            declaration.encoding().transpose().map_err(|error| s3_error!(MalformedXML, "{error}"))?;
+        encoding.map_or(Ok(()), |encoding| self.check_encoding(&String::from_utf8_lossy(&encoding)))
+    }
+
+    /// s3s decodes every body as UTF-8, so `encoding` must yield the same text.
+    fn check_encoding(&self, encoding: &str) -> S3Result<()> {
+        match encoding.to_ascii_lowercase().as_str() {
+            "utf-8" | "utf8" => Ok(()),
+            "us-ascii" | "ascii" | "iso-8859-1" | "windows-1252" if self.0.is_ascii() => Ok(()),
+            _ => Err(s3_error!(NotImplemented, "the encoding of the body is {encoding:?}; expected UTF-8")),
         }
     }
 }

@@ -136,6 +136,43 @@ def test_deletion_resolves_each_character_reference_once(gateway, bucket):
     assert [entry["Key"] for entry in gateway.s3.list_objects(Bucket=bucket, Prefix="references/")["Contents"]] == keys
 
 
+@pytest.mark.parametrize(
+    ("declaration", "charset", "utf8_key", "declared_key"),
+    [
+        ('<?xml version="1.0" encoding="ISO-8859-1"?>', "utf-8", "é", "Ã©"),
+        ("", '"ISO-8859-1"', "é", "Ã©"),
+        ('<?xml version="1.0" encoding="UTF-7"?>', "utf-8", "+AOk-", "é"),
+        ('<?xml version="1.1"?>', "utf-8", "a\x85b", "a\nb"),
+        ("", "utf-8", "a\rb", "a\nb"),
+        ("", "utf-8", "a\r\nb", "a\nb"),
+        ("", "utf-8", "\r", "\n"),
+    ],
+)
+def test_ambiguous_key_is_not_deleted(gateway, bucket, declaration, charset, utf8_key, declared_key):
+    for key in (utf8_key, declared_key):
+        gateway.s3.put_object(Bucket=bucket, Key=key, Body=CONTENT)
+    headers = {"content-type": f"application/xml; Charset={charset}"}
+    body = declaration.encode() + build_deletion(utf8_key).replace(
+        b"<Object>", b"<Object><Key>key</Key></Object><Object>"
+    )
+    gateway.s3.put_object(Bucket=bucket, Key="key", Body=CONTENT)
+    status, _ = send_request(gateway, "POST", f"/{bucket}?delete", headers, body)
+    assert [gateway.read_object(bucket, key) for key in (utf8_key, declared_key, "key")] == [CONTENT] * 3
+    assert status == 501
+
+
+@pytest.mark.parametrize(
+    ("encoding", "text"), [("UTF-8", "é"), ("utf8", "é"), ("us-ascii", "&#233;"), ("ISO-8859-1", "&#233;")]
+)
+def test_deletion_accepts_compatible_encoding_and_crlf_between_elements(gateway, bucket, encoding, text):
+    gateway.s3.put_object(Bucket=bucket, Key="lines/é\r\n")
+    lines = [f"<?xml version='1.0' encoding='{encoding}'?>", "<Delete>", "<Object>"]
+    lines += [f"<Key>lines/{text}&#13;\n</Key>", "</Object>", "</Delete>", ""]
+    headers = {"content-type": f"text/xml; charset={encoding}"}
+    assert send_request(gateway, "POST", f"/{bucket}?delete", headers, "\r\n".join(lines).encode())[0] == 200
+    assert "Contents" not in gateway.s3.list_objects(Bucket=bucket, Prefix="lines/")
+
+
 def test_weak_etag_matches_only_if_none_match(gateway, bucket):
     etag, path = gateway.s3.put_object(Bucket=bucket, Key="key", Body=CONTENT)["ETag"], f"/{bucket}/key"
     for etags in [f"W/{etag}", f'"00", W/{etag}']:
