@@ -14,6 +14,8 @@ const MAX_CONCURRENT_SHARD_COUNT: usize = 4;
 /// A verification is repeated, because a source may have repaired its rows, or restarted during its scan. The interval doubles.
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(600);
+/// A running scan postpones a repetition for up to this long. A node of 0.2.0 does not report that a restart has ended its scan.
+const SCAN_TIMEOUT: Duration = Duration::from_secs(600);
 /// Results expire if damage or an outage blocks the decision for this long.
 const MAX_BLOCKED_TIME: Duration = Duration::from_secs(300);
 
@@ -52,6 +54,9 @@ struct ShardProgress {
     source_ids: BTreeSet<NodeId>,
     /// That of the first verification. Earlier digests do not count.
     min_log_index: Option<u64>,
+    latest_log_index: Option<u64>,
+    /// The sources that may still be scanning for the latest verification. Another one would share their disk bandwidth.
+    scanning_ids: BTreeSet<NodeId>,
     /// By node, from its latest digest.
     damaged_range_counts: BTreeMap<NodeId, u64>,
     start_at: MonotonicTime,
@@ -61,6 +66,11 @@ struct ShardProgress {
 impl ShardProgress {
     fn iter_source_results(&self) -> impl Iterator<Item = u64> {
         self.source_ids.iter().filter_map(|id| self.damaged_range_counts.get(id).copied())
+    }
+
+    fn is_due(&self, now: MonotonicTime) -> bool {
+        let is_idle = self.scanning_ids.is_disjoint(&self.source_ids);
+        now >= if is_idle { self.start_at } else { self.start_at + SCAN_TIMEOUT }
     }
 
     fn is_verified(&self) -> bool {
@@ -109,7 +119,7 @@ impl SourceVerifier {
 
     /// Returns the shards to which the caller must send `StartVerification`.
     pub fn take_due_shards(&mut self, now: MonotonicTime) -> Vec<ShardId> {
-        let due_shards = self.iter_active_shards().filter(|(_, progress)| progress.start_at <= now);
+        let due_shards = self.iter_active_shards().filter(|(_, progress)| progress.is_due(now));
         let shard_ids = Vec::from_iter(due_shards.map(|(&shard_id, _)| shard_id));
         for (_, progress) in self.shards.iter_mut().filter(|(shard_id, _)| shard_ids.contains(shard_id)) {
             progress.repeat_interval =
@@ -123,6 +133,8 @@ impl SourceVerifier {
         if let Some(progress) = self.shards.get_mut(&shard_id) {
             // A recovery from a lost quorum can lower the index.
             progress.min_log_index = Some(progress.min_log_index.unwrap_or(log_index).min(log_index));
+            progress.latest_log_index = Some(log_index);
+            progress.scanning_ids = progress.source_ids.clone();
         }
     }
 
@@ -131,8 +143,18 @@ impl SourceVerifier {
         self.iter_active_shards().flat_map(|(_, progress)| &progress.source_ids).copied().collect()
     }
 
-    pub fn record_digest(&mut self, shard_id: ShardId, node_id: NodeId, digest: ReplicaDigest) {
-        if let Some(progress) = self.shards.get_mut(&shard_id)
+    /// `digest` is the replica's `verification`, which is `None` during its first scan.
+    pub fn record_digest(&mut self, shard_id: ShardId, node_id: NodeId, digest: Option<ReplicaDigest>) {
+        let Some(progress) = self.shards.get_mut(&shard_id) else { return };
+        let Some(latest_log_index) = progress.latest_log_index else { return };
+        if digest.is_some_and(|digest| {
+            digest == ReplicaDigest::NOT_STARTED || digest.log_index >= latest_log_index
+        }) {
+            progress.scanning_ids.remove(&node_id);
+        } else {
+            progress.scanning_ids.insert(node_id);
+        }
+        if let Some(digest) = digest
             && progress.min_log_index.is_some_and(|min_log_index| min_log_index <= digest.log_index)
         {
             progress.damaged_range_counts.insert(node_id, digest.damaged_range_count);
@@ -189,8 +211,12 @@ mod tests {
         for &shard_id in &shard_ids {
             let digest = ReplicaDigest { log_index, ..ReplicaDigest::NOT_STARTED };
             verifier.record_start(shard_id, log_index);
-            verifier.record_digest(shard_id, NodeId(2), digest);
-            verifier.record_digest(shard_id, NodeId(3), ReplicaDigest { damaged_range_count, ..digest });
+            verifier.record_digest(shard_id, NodeId(2), Some(digest));
+            verifier.record_digest(
+                shard_id,
+                NodeId(3),
+                Some(ReplicaDigest { damaged_range_count, ..digest }),
+            );
         }
         shard_ids.len()
     }
@@ -204,7 +230,7 @@ mod tests {
         for (log_index, expected) in [(7, false), (9, true)] {
             for node_id in verifier.list_polled_nodes() {
                 let digest = ReplicaDigest { log_index, ..ReplicaDigest::NOT_STARTED };
-                verifier.record_digest(ShardId::CONTROLLER, node_id, digest);
+                verifier.record_digest(ShardId::CONTROLLER, node_id, Some(digest));
             }
             assert_eq!(verifier.handle_status(now, Some(&status)), expected, "log_index={log_index}");
         }
@@ -236,6 +262,26 @@ mod tests {
                 is_verified
             });
             assert_eq!((end_time_s, verification_count), (Some(expected_time_s), expected_count));
+        }
+    }
+
+    #[test]
+    fn repeat_verification_only_after_a_scan_ends_or_times_out() {
+        let build_digest = |log_index| Some(ReplicaDigest { log_index, ..ReplicaDigest::NOT_STARTED });
+        let not_started = Some(ReplicaDigest::NOT_STARTED);
+        for (digest, expected_time_s) in [(None, 605), (build_digest(7), 605), (not_started, 5)] {
+            let (status, start) = (build_status(Some(2), &[1, 2, 3], &[2, 3]), MonotonicTime(0));
+            let mut verifier = SourceVerifier::new(NodeId(1));
+            assert!(!verifier.handle_status(start, Some(&status)));
+            assert_eq!(verifier.take_due_shards(start), [ShardId::CONTROLLER]);
+            verifier.record_start(ShardId::CONTROLLER, 8);
+            // Node 3 first answers before it has applied the entry.
+            for (node_id, digest) in [(2, build_digest(8)), (3, not_started), (3, digest)] {
+                verifier.record_digest(ShardId::CONTROLLER, NodeId(node_id), digest);
+            }
+            let repeat_time_s = (0..1000)
+                .find(|&time_s| !verifier.take_due_shards(start + Duration::from_secs(time_s)).is_empty());
+            assert_eq!(repeat_time_s, Some(expected_time_s), "digest={digest:?}");
         }
     }
 

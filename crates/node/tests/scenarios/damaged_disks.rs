@@ -359,9 +359,7 @@ fn run_source_verifier(cluster: &mut Cluster, verifier: &mut SourceVerifier, dow
         cluster.run_for(SECOND);
         for node_id in verifier.list_polled_nodes() {
             for replica in cluster.list_replicas(node_id) {
-                if let Some(digest) = replica.verification {
-                    verifier.record_digest(replica.shard_id, node_id, digest);
-                }
+                verifier.record_digest(replica.shard_id, node_id, replica.verification);
             }
         }
         is_verified

@@ -94,9 +94,7 @@ async fn poll_sources(client: &Client, verifier: &mut SourceVerifier) {
         verifier.list_polled_nodes().into_iter().map(async |id| (id, fetch_replicas(client, id).await));
     for (node_id, replicas) in join_all(queries).await {
         for replica in replicas {
-            if let Some(digest) = replica.verification {
-                verifier.record_digest(replica.shard_id, node_id, digest);
-            }
+            verifier.record_digest(replica.shard_id, node_id, replica.verification);
         }
     }
 }
