@@ -62,6 +62,25 @@ fn form_cluster_from_names_with_only_ipv6_addresses() {
 }
 
 #[test]
+fn refuse_hosts_with_different_address_families() {
+    let cluster = DevCluster::start(3);
+    let directory = cluster.get_directory().join("mixed");
+    for (subcommand, hosts) in [
+        ("init", &["a=127.0.0.1", "b=127.0.0.2", "c=[::1]"][..]),
+        ("init", &["a=localhost", "b=[::1]:7500", "c=[::1]:7600"]),
+        ("add-node", &["a=[::1]"]),
+    ] {
+        let arguments = [&["admin", subcommand, "--output-dir", directory.to_str().unwrap()], hosts].concat();
+        let output = cluster.run_cli(&arguments);
+        assert!(output.stderr.contains("expected one address family"), "{arguments:?}: {}", output.stderr);
+        assert!(!directory.exists());
+    }
+    let placement =
+        wait_until(|| cluster.connect_http(0).call_operation("get_placement", json!({})).check_success());
+    assert_eq!(placement["nodes"].as_array().unwrap().len(), 3);
+}
+
+#[test]
 fn give_added_node_the_changed_address_of_its_peer() {
     let mut cluster = DevCluster::start(3);
     let (old_address, new_address) =
