@@ -29,4 +29,16 @@ The connections were not counted. The fix for larger clusters stays, because wit
 
 One run each, on four reserved cores. Change 3 was not measured alone, and no regression test was run. With it, a call may loop at an entry node that redirects one shard while it serves others.
 
+**Attempts to bound that loop, not kept.** Each has changes 1 and 2, and only a shard's reply counts as service.
+
+| A call leaves the entry node after | Runs | Timed out | Second 23 |
+|---|--:|---|---|
+| Three redirects of a node that remains the entry node | 1 | 41% | 10,671 |
+| The same, counting only relayed copies | 1 | 7.8% | 10,595 |
+| The same, also counting `Indeterminate` | 4 | Not recorded | At least 9,720 |
+| The same, and `WrongShard` replaces no entry node | 6 | 18 to 57% | 4,821 in one run; at least 10,500 in five |
+
+The third variant fails `limit_the_connections_in_use_while_the_entry_node_refuses_relays`. The last passes the client's and the simulator's tests and 2,000 seeds.
+Presumably an isolated entry node without a replica answers `WrongShard`, and is then replaced too late. Not tried: replacing it only if that answer also reports no queue.
+
 **Test.** `test_partition_during_surge_ends_within_ten_seconds` is the expected failure.

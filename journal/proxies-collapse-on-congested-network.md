@@ -37,4 +37,8 @@ before and after this fix. 95% of the failures were `retry_later`, and service w
 
 One run each, on four reserved cores. The experiment disabled the window of every client; a fix may do so only for native callers, which have their own. Change 2 was not measured alone, and no regression test was run.
 
+**A second attempt, not yet kept.** `ClientCore::start_operation` passes `is_forwarded` through `Progress` to `Owner::Operation`, and only those calls bypass the window. The interval is also at most half the timeout of the caller's latest operation.
+Four runs had at least 20,166 successes in seconds 12 and 13, and one with backoff kept 2,300 per second. With no interval, or at most 36 ms, those two seconds had about 200.
+It was tested only together with [an attempt at the partition](partition-during-surge.md) that failed. HTTP callers would yield to native ones, which was not measured.
+
 **Test.** `test_proxies_serve_immediate_retries_on_a_congested_network` is the expected failure.
