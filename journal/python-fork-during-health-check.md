@@ -9,10 +9,10 @@ first call a second after its timeout. The one stack that was read was in the TL
 
 **Failed attempt.** `Thread.join` before each fork left two hangs in 663. It returns before the native thread has run its destructors, which include OpenSSL's.
 
-**Fix** ([`background_threads.py`](../python/src/zonemeta/background_threads.py)). A fork also waits until each thread has left `/proc/self/task`. None of 3,633 children then hung.
+**Fix** (since replaced by [one for all threads](python-fork-during-call.md)). A fork also waits until each thread has left `/proc/self/task`. None of 3,633 children then hung.
 
 **Cost.** A fork after a timeout waits for up to `attempt_timeout_s`.
 
 **Limits.** Systems without `/proc` get only the join. A fork does not wait for the application's own threads, which can hold the same locks.
 
-**Test.** `test_finish_health_checks_before_a_fork` covers the join. Only the runs above cover the wait for the destructors.
+**Test.** `python/tests/test_tls.py`.

@@ -65,10 +65,14 @@ def test_share_one_timeout_among_all_addresses_and_the_handshake(monkeypatch):
         if address[1] < 3:
             raise TimeoutError("timed out")
 
+    class SilentSocket(socket.socket):
+        def do_handshake(self):
+            now_s[0] += self.gettimeout()
+            raise TimeoutError("the handshake timed out")
+
     class SilentContext:
-        def wrap_socket(self, connection, server_hostname):
-            now_s[0] += connection.gettimeout()
-            raise TimeoutError(f"the handshake with {server_hostname} timed out")
+        def wrap_socket(self, connection, **_options):
+            return SilentSocket(fileno=connection.detach())
 
     addresses = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", port)) for port in (1, 2, 3)]
 

@@ -2,12 +2,9 @@
 
 import multiprocessing
 import os
-import socket
-import threading
-import time
+import subprocess
+import sys
 import uuid
-
-import pytest
 
 import zonemeta
 from conftest import TIMEOUT_S
@@ -40,16 +37,14 @@ def test_node_repeats_the_call_id_of_an_error(cluster):
     assert response.status == 400 and response.call_id is not None
 
 
-def test_finish_health_checks_before_a_fork(monkeypatch):
-    check_finished = threading.Event()
-
-    def check_health(_pool, _timeout_s):
-        time.sleep(0.5)
-        check_finished.set()
-
-    monkeypatch.setattr(ConnectionPool, "check_health", check_health)
-    with socket.create_server(("127.0.0.1", 0)) as silent_server, pytest.raises(zonemeta.RetryLater):
-        zonemeta.Client(2 * [f"127.0.0.1:{silent_server.getsockname()[1]}"], timeout_s=0.02).get_object("photos", "key")
-    if (pid := os.fork()) == 0:
-        os._exit(0 if check_finished.is_set() else 1)
-    assert os.waitpid(pid, 0)[1] == 0
+def test_import_no_module_during_a_call(cluster):
+    """A child would inherit the lock of a module that another thread is importing."""
+    program = f"""
+import sys, zonemeta
+client, modules = zonemeta.Client({cluster.http_addresses[:1]}, timeout_s={TIMEOUT_S}), set(sys.modules)
+client.create_bucket("first-call")
+client.put_object("first-call", "key", size=0, checksum="00", locations=[])
+client.get_object("first-call", "key")
+assert set(sys.modules) == modules, set(sys.modules) - modules
+"""
+    subprocess.run([sys.executable, "-c", program], env={**os.environ, "PYTHONPATH": ":".join(sys.path)}, check=True)

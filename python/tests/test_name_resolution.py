@@ -9,7 +9,7 @@ import time
 import pytest
 
 import zonemeta
-from zonemeta import background_threads, connection_pool
+from zonemeta import connection_pool
 from zonemeta.resolver import Resolver
 
 ADDRESSES = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", 1))]
@@ -19,7 +19,8 @@ TIMEOUT_S = 60
 @pytest.fixture(autouse=True)
 def join_health_checks():
     """The checks of an earlier test would use this test's mock sockets."""
-    background_threads.join_threads()
+    while any(thread.name == "zonemeta-background" for thread in threading.enumerate()):
+        time.sleep(0.01)
 
 
 def test_keep_the_result_of_a_lookup_that_outlasts_its_caller(monkeypatch):
@@ -72,7 +73,8 @@ def test_leave_the_first_address_of_a_host_when_it_fails(monkeypatch, state):
         def __init__(self, address, _timeout_s):
             super().__init__(self)
             self.port = address[1]
-            self.setsockopt = self.settimeout = self.sendall = self.close = lambda *_arguments: None
+            self.setsockopt = self.settimeout = self.close = lambda *_arguments: None
+            self.send = len
 
         def recv(self, _size_bytes):
             ports.append(self.port)

@@ -4,17 +4,21 @@ urllib3 took five times the processor time of the rest of a call, and libcurl re
 """
 
 import contextlib
+import functools
 import math
 import os
 import selectors
 import socket
 import ssl
 import time
+from collections.abc import Callable
 from http import HTTPStatus
+from typing import TypeVar
 from urllib.parse import urlsplit
 
 import httptools
 
+from zonemeta.fork_guard import call_openssl
 from zonemeta.resolver import Resolver, SocketAddress
 
 RECEIVE_BYTES = 64 << 10
@@ -22,6 +26,8 @@ MAX_RESPONSE_BYTES = 256 << 20
 CALL_ID_HEADER = "zonemeta-call-id"
 # Windows lacks `poll`, and `select` fails for high descriptors elsewhere.
 Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
+
+T = TypeVar("T")
 
 
 class ConnectError(OSError):
@@ -88,8 +94,7 @@ class ConnectionPool:
         header = f"{method_and_path} HTTP/1.1\r\nHost: {self.endpoint}\r\n{CALL_ID_HEADER}: {call_id}\r\n"
         is_reusable = False
         try:
-            set_deadline(connection, deadline)
-            connection.sendall(f"{header}Content-Length: {len(body)}\r\n\r\n".encode() + body)
+            send_bytes(connection, f"{header}Content-Length: {len(body)}\r\n\r\n".encode() + body, deadline)
             response = read_response(connection, deadline)
             # Release 0.2.0 does not repeat the header.
             if response.call_id not in (None, call_id.encode()):
@@ -127,8 +132,7 @@ class ConnectionPool:
                 cleanup.enter_context(connection)
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 if self._context is not None:
-                    set_deadline(connection, deadline)
-                    connection = self._context.wrap_socket(connection, server_hostname=self._host)
+                    connection = start_tls(connection, self._context, self._host, deadline)
                 cleanup.pop_all()
                 return connection, address
         except OSError as error:
@@ -151,10 +155,47 @@ def connect_socket(resolver: Resolver, deadline: float) -> tuple[socket.socket, 
     raise error
 
 
-def is_readable(connection: socket.socket) -> bool:
+def start_tls(connection: socket.socket, context: ssl.SSLContext, host: str, deadline: float) -> ssl.SSLSocket:
+    connection.setblocking(False)
+    wrapped = call_openssl(lambda: context.wrap_socket(connection, server_hostname=host, do_handshake_on_connect=False))
+    try:
+        run_socket_operation(wrapped, wrapped.do_handshake, deadline)
+    except BaseException:
+        wrapped.close()
+        raise
+    return wrapped
+
+
+def run_socket_operation(connection: socket.socket, operation: Callable[[], T], deadline: float) -> T:
+    """A TLS socket is non-blocking, so that a fork never waits for the network."""
+    remaining_s = compute_remaining_time(deadline)
+    if not isinstance(connection, ssl.SSLSocket):
+        connection.settimeout(remaining_s)
+        return operation()
+    while True:
+        try:
+            return call_openssl(operation)
+        except ssl.SSLWantReadError:
+            event = selectors.EVENT_READ
+        except ssl.SSLWantWriteError:
+            event = selectors.EVENT_WRITE
+        wait_for_event(connection, event, compute_remaining_time(deadline))
+
+
+def send_bytes(connection: socket.socket, data: bytes, deadline: float) -> None:
+    unsent = memoryview(data)
+    while unsent:
+        unsent = unsent[run_socket_operation(connection, functools.partial(connection.send, unsent), deadline) :]
+
+
+def wait_for_event(connection: socket.socket, event: int, timeout_s: float) -> bool:
     selector = Selector()
-    selector.register(connection, selectors.EVENT_READ)
-    return bool(selector.select(0))
+    selector.register(connection, event)
+    return bool(selector.select(timeout_s))
+
+
+def is_readable(connection: socket.socket) -> bool:
+    return wait_for_event(connection, selectors.EVENT_READ, 0)
 
 
 def compute_remaining_time(deadline: float) -> float:
@@ -163,16 +204,11 @@ def compute_remaining_time(deadline: float) -> float:
     return remaining_s
 
 
-def set_deadline(connection: socket.socket, deadline: float) -> None:
-    connection.settimeout(compute_remaining_time(deadline))
-
-
 def read_response(connection: socket.socket, deadline: float) -> Response:
     response, size_bytes = Response(), 0
     parser = httptools.HttpResponseParser(response)
     while not response.is_complete:
-        set_deadline(connection, deadline)
-        if not (chunk := connection.recv(RECEIVE_BYTES)):
+        if not (chunk := run_socket_operation(connection, lambda: connection.recv(RECEIVE_BYTES), deadline)):
             break
         if (size_bytes := size_bytes + len(chunk)) > MAX_RESPONSE_BYTES:
             raise OSError(f"the response exceeds {MAX_RESPONSE_BYTES} bytes")

@@ -4,6 +4,9 @@ A lookup takes 5 s or more when the first name server is in a lost zone, which i
 """
 
 import contextlib
+
+# `getaddrinfo` would import this on first use. A child that is forked meanwhile inherits the module's lock, and hangs.
+import encodings.idna  # noqa: F401
 import ipaddress
 import math
 import os

@@ -1,10 +1,10 @@
 """Sends one attempt of an operation to one node."""
 
 import contextlib
-import functools
 import os
 import random
 import ssl
+import threading
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -12,14 +12,20 @@ from typing import Any
 
 import msgspec
 
-from zonemeta.background_threads import start_thread
 from zonemeta.connection_pool import ConnectError, ConnectionPool
 from zonemeta.endpoint_selector import EndpointSelector
 from zonemeta.errors import OutcomeUnknown, RetryLater, build_error
+from zonemeta.fork_guard import call_openssl
 from zonemeta.responses import decode_response
 
 # A node refuses a higher `timeout_ms`.
 MAX_ATTEMPT_TIMEOUT_S = 600
+
+
+def load_credentials(directory: Path) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=directory / "ca.pem")
+    context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
+    return context
 
 
 class Transport:
@@ -34,11 +40,7 @@ class Transport:
     ) -> None:
         if isinstance(endpoints, str) or not endpoints or any("/" in endpoint for endpoint in endpoints):
             raise ValueError(f"endpoints is {endpoints!r}; expected a list of HOST:PORT")
-        context = None
-        if credentials is not None:
-            directory = Path(credentials)
-            context = ssl.create_default_context(cafile=directory / "ca.pem")
-            context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
+        context = None if credentials is None else call_openssl(lambda: load_credentials(Path(credentials)))
         self._pools = [ConnectionPool(endpoint, context, pool_size) for endpoint in endpoints]
         random.shuffle(self._pools)
         self._selector = EndpointSelector(len(self._pools))
@@ -96,7 +98,7 @@ class Transport:
         # No thread can start during the interpreter's exit, or at the limit of the process.
         with contextlib.suppress(RuntimeError):
             for index in self._selector.suspect_next_endpoints():
-                start_thread(functools.partial(check_endpoint, index))
+                threading.Thread(target=check_endpoint, args=(index,), name="zonemeta-background", daemon=True).start()
 
     def _prefetch_addresses(self) -> None:
         """Lets a failover do without name servers. The constructor starts no thread, as a fork may follow it."""
