@@ -34,5 +34,5 @@ While nodes reject requests, a lost zone still costs one timeout every 30 s.
 The client does not know the zones, and each hung endpoint cost one attempt, so five in a row used up a call's 10 s.
 After a timeout, background threads now send `GET /health` to the eight endpoints after the next one. If the next attempt times out too,
 the client prefers those without a failed check. That costs up to eight threads and connections per timeout of the current endpoint.
-About 18 hung endpoints in a row still use up a call. Shorter attempts were rejected: they would fail calls that wait for an election.
+About 18 hung endpoints in a row [still used up a call](python-many-hung-endpoints.md). Shorter attempts were rejected: they would fail calls that wait for an election.
 The test is `test_pass_five_consecutive_hung_endpoints_in_one_call`.

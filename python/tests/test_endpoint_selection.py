@@ -9,6 +9,7 @@ import pytest
 
 import zonemeta
 from zonemeta.connection_pool import ConnectError, ConnectionPool, Response
+from zonemeta.endpoint_selector import HEALTH_CHECK_COUNT, SCAN_GROUP_COUNT
 from zonemeta.resolver import Resolver
 
 
@@ -17,7 +18,7 @@ class MockNodes:
 
     def __init__(self, hosts, monkeypatch):
         self.now_s, self.states, self.attempts, self.is_rejecting = 0.0, {}, [], False
-        self.run_concurrent_calls = lambda: None
+        self.checks, self.run_concurrent_calls = [], lambda: None
         monkeypatch.setattr(random, "shuffle", lambda endpoints: None)
         monkeypatch.setattr(Resolver, "prefetch_addresses", lambda resolver: None)
         monkeypatch.setattr(time, "monotonic", lambda: self.now_s)
@@ -31,6 +32,7 @@ class MockNodes:
         self.now_s += duration_s
 
     def check_health(self, pool):
+        self.checks.append(pool.endpoint[0])
         return self.states.get(pool.endpoint[0]) in (None, "idle")
 
     def answer_request(self, pool, _path, body, timeout_s, _connect_timeout_s):
@@ -100,3 +102,22 @@ def test_pass_five_consecutive_hung_endpoints_in_one_call(monkeypatch, state, lo
     nodes = MockNodes("abcdefghijklmno", monkeypatch)
     nodes.states = dict.fromkeys("abcdefghijklmno", "idle") | dict.fromkeys(lost_hosts, state)
     assert nodes.delete_objects(0.001) == expected
+
+
+@pytest.mark.parametrize("state", ["hung", "cut_off"])
+def test_pass_a_zone_of_200_consecutive_hung_endpoints_in_one_call(monkeypatch, state):
+    hosts = "".join(chr(0x4E00 + index) for index in range(600))
+    nodes = MockNodes(hosts, monkeypatch)
+    nodes.states = dict.fromkeys(hosts, "idle") | dict.fromkeys(hosts[:200], state)
+    assert [hosts.index(host) for host in nodes.delete_objects(0.001)] == [0, 1, 10, 200]
+    assert max(hosts.index(host) for host in nodes.checks) <= 200 + HEALTH_CHECK_COUNT
+
+
+def test_scan_endpoints_once_per_probe_interval_while_all_hang(monkeypatch):
+    hosts = "".join(chr(0x4E00 + index) for index in range(600))
+    nodes = MockNodes(hosts, monkeypatch)
+    nodes.states = dict.fromkeys(hosts, "hung")
+    for _ in range(2):
+        with pytest.raises(zonemeta.OutcomeUnknown):
+            nodes.client.delete_object("photos", "key")
+    assert len(nodes.checks) == (len(nodes.attempts) - 1 + SCAN_GROUP_COUNT) * HEALTH_CHECK_COUNT

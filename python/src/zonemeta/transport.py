@@ -6,14 +6,14 @@ import random
 import ssl
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from zonemeta.connection_pool import ConnectError, ConnectionPool
-from zonemeta.endpoint_selector import EndpointSelector
+from zonemeta.endpoint_selector import SCAN_GROUP_COUNT, EndpointSelector
 from zonemeta.errors import OutcomeUnknown, RetryLater, build_error
 from zonemeta.fork_guard import call_openssl
 from zonemeta.responses import decode_response
@@ -26,6 +26,12 @@ def load_credentials(directory: Path) -> ssl.SSLContext:
     context = ssl.create_default_context(cafile=directory / "ca.pem")
     context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
     return context
+
+
+def start_thread(target: Callable[..., None], *arguments: object) -> None:
+    # No thread can start during the interpreter's exit, or at the limit of the process.
+    with contextlib.suppress(RuntimeError):
+        threading.Thread(target=target, args=arguments, name="zonemeta-background", daemon=True).start()
 
 
 class Transport:
@@ -90,15 +96,21 @@ class Transport:
 
     def _start_health_checks(self, timeout_s: float) -> None:
         """The checks run during the next attempt. If that times out too, the client skips the other hung endpoints."""
+        has_success = threading.Event()
 
         def check_endpoint(index: int) -> None:
             if self._pools[index].check_health(timeout_s):
                 self._selector.clear_suspicion(index)
+                has_success.set()
 
-        # No thread can start during the interpreter's exit, or at the limit of the process.
-        with contextlib.suppress(RuntimeError):
-            for index in self._selector.suspect_next_endpoints():
-                threading.Thread(target=check_endpoint, args=(index,), name="zonemeta-background", daemon=True).start()
+        def check_groups() -> None:
+            for group in self._selector.suspect_next_endpoints(time.monotonic()):
+                for index in group:
+                    start_thread(check_endpoint, index)
+                # The last group starts within the first half of the attempt.
+                has_success.wait(timeout_s / (2 * SCAN_GROUP_COUNT))
+
+        start_thread(check_groups)
 
     def _prefetch_addresses(self) -> None:
         """Lets a failover do without name servers. The constructor starts no thread, as a fork may follow it."""
