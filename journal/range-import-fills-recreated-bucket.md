@@ -14,8 +14,7 @@ An independent model-run review of [that option](empty-shard-restore-undoes-dele
   objects unrestored. Restoring the versions above the current floor: the deleted bucket may have skipped such a version in favor of a newer write.
 - **Cost.** 0.2.0 cannot read format 2, so `export` writes it only after `admin upgrade`. With format 1, each bucket in the range needs an option.
   An export makes one more status call, and `--range` one more call to the controller for each bucket.
-- **Limit.** An import names its bucket, like any write. If the bucket is emptied, deleted and recreated while the command runs, later lines reach the successor.
-  The command detects that at its end, and exits with 4.
+- **Later.** A recreation while the command runs was [a separate bug](import-follows-recreation.md).
 - **Tests.** `restore_no_object_of_a_deleted_bucket_into_its_successor_with_a_range`, `report_unrestored_range_of_existing_bucket_that_an_import_filled`,
-  `report_unrestored_range_of_bucket_that_never_existed`, `report_recreation_during_import_of_range`,
+  `report_unrestored_range_of_bucket_that_never_existed`,
   `export_format_1_before_upgrade_and_require_decision_for_its_range`, `skip_absent_bucket_only_if_its_deletion_is_recorded`.

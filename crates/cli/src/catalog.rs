@@ -3,9 +3,10 @@
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
 use zonemeta_client::{Client, Options};
+use zonemeta_protocol::limits::validate_bucket_name;
 use zonemeta_protocol::{
-    BucketInfo, BucketLayout, BucketState, CatalogEntry, ControlRequest, ControlResponse, Operation, Output,
-    PositionRange, Reply, ShardId, ShardRequest,
+    BucketInfo, BucketLayout, BucketState, CatalogEntry, ControlRequest, ControlResponse, Error, ErrorCode,
+    Operation, Output, PositionRange, Reply, ShardId, ShardRequest,
 };
 
 const CONCURRENT_STRIPE_COUNT: usize = 64;
@@ -15,6 +16,14 @@ pub async fn fetch_entry(client: &Client, options: Options, name: String) -> Res
         ControlResponse::Entry(entry) => Ok(entry),
         _ => bail!("the controller sent a malformed reply to GetBucket"),
     }
+}
+
+/// Returns the current bucket of `name`, or fails with `no_such_bucket`.
+pub async fn fetch_bucket(client: &Client, options: Options, name: &str) -> Result<BucketInfo> {
+    validate_bucket_name(name)?;
+    let bucket = fetch_entry(client, options, name.to_owned()).await?.current;
+    Ok(bucket
+        .ok_or_else(|| Error::new(ErrorCode::NoSuchBucket, format!("bucket {name:?} does not exist")))?)
 }
 
 /// Returns all existing buckets, sorted by name.

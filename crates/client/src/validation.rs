@@ -38,7 +38,7 @@ pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Re
         | Operation::LocateKey { bucket, key }
         | Operation::SplitShard { bucket, key } => validate_path(bucket, key),
         Operation::GetOutcome { request_id } => validate_request_id(request_id),
-        Operation::Write { target, mutation } => {
+        Operation::Write { target, mutation } | Operation::WriteToBucket { target, mutation, .. } => {
             validate_write(&target.bucket, &target.key, target.condition, target.request_id.as_ref())?;
             mutation.validate()
         }
@@ -67,7 +67,9 @@ pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Re
 pub(crate) fn estimate_size_bytes(operation: &Operation) -> usize {
     let variable_bytes = match operation {
         Operation::PutObject(put) => put.key.len() + put.content.estimate_size_bytes(),
-        Operation::Write { target, mutation } => target.key.len() + mutation.estimate_size_bytes(),
+        Operation::Write { target, mutation } | Operation::WriteToBucket { target, mutation, .. } => {
+            target.key.len() + mutation.estimate_size_bytes()
+        }
         Operation::AcknowledgeGarbage { garbage_ids, .. } => {
             garbage_ids.iter().map(|garbage_id| garbage_id.len() + OPERATION_OVERHEAD_BYTES).sum()
         }

@@ -46,7 +46,9 @@ impl Operation {
             | Operation::SplitShard { .. }
             | Operation::VerifyShard { .. }
             | Operation::ResumeBucketDeletion { .. } => Access::Administer,
-            Operation::Write { mutation, .. } => mutation.get_access(),
+            Operation::Write { mutation, .. } | Operation::WriteToBucket { mutation, .. } => {
+                mutation.get_access()
+            }
             Operation::CallNode { body, .. } => body.get_access(),
             Operation::CallShard { request, .. } => request.get_access(),
         }

@@ -103,6 +103,9 @@ pub enum Operation {
     CallNode { node_id: NodeId, body: Box<RequestBody> },
     /// Returns `Reply` once the leader of any shard has answered a read. Also refreshes the map.
     Ping,
+    /// Used by operator commands: like `Write`, but fails with `no_such_bucket` unless the name belongs to the bucket
+    /// with this [`BucketInfo::creation_token`]. A proxy of 0.2.0 cannot decode it.
+    WriteToBucket { creation_token: u64, target: WriteTarget, mutation: Box<Mutation> },
 }
 
 impl Operation {

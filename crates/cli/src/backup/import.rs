@@ -1,6 +1,6 @@
 //! Imports the lines of a file, with a bounded window of writes in flight.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, BufRead, BufReader};
@@ -19,6 +19,7 @@ use super::progress::Progress;
 use super::range::{RangeArguments, RangeFilter};
 use super::retention::extend_retention;
 use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
+use crate::catalog::fetch_bucket;
 use crate::output::{print_json, print_line, print_notice};
 use crate::session::Session;
 
@@ -63,6 +64,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
             arguments.range.clone(),
         )
         .await?,
+        creation_tokens: HashMap::new(),
         current_bucket,
         sender,
         completions,
@@ -94,7 +96,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         ))
     })?;
     if let Some(filter) = &importer.filter {
-        let result = filter.check_buckets().await;
+        let result = filter.check_buckets();
         result.inspect_err(|_| print_notice(format_args!("Imported {imported_count} objects")))?;
     }
     if refused_count > 0 {
@@ -129,6 +131,8 @@ struct Importer {
     options: Options,
     restore_deleted: bool,
     filter: Option<RangeFilter>,
+    /// Without a `filter`, the bucket that each name had at its `bucket` line, or else at its first object.
+    creation_tokens: HashMap<String, u64>,
     /// That of the latest `object` line.
     current_bucket: watch::Sender<String>,
     sender: mpsc::UnboundedSender<Completion>,
@@ -167,15 +171,21 @@ impl Importer {
                 _ if line_number < arguments.start_line => continue,
                 Line::Header(_) | Line::End { .. } => {}
                 Line::Bucket(_) if self.filter.is_some() => {}
-                Line::Object(object) if is_excluded(&mut self.filter, line_number, &object)? => {}
                 Line::Bucket(bucket) => {
+                    let name = bucket.name.clone();
                     let result =
                         Handle::current().block_on(create_bucket(&self.client, self.options, bucket));
-                    result.map_err(|error| add_line_context(line_number, error))?
+                    let creation_token = result.map_err(|error| add_line_context(line_number, error))?;
+                    self.creation_tokens.insert(name, creation_token);
                 }
                 Line::Object(object) => {
-                    self.wait_for_window(usize::from(arguments.concurrency) - 1, MAX_WINDOW_BYTES)?;
-                    self.submit_object(line_number, reader.get_raw_line().len(), object)?;
+                    let result = self.select_bucket(line_number, &object);
+                    if let Some(creation_token) =
+                        result.map_err(|error| add_line_context(line_number, error))?
+                    {
+                        self.wait_for_window(usize::from(arguments.concurrency) - 1, MAX_WINDOW_BYTES)?;
+                        self.submit_object(line_number, reader.get_raw_line().len(), creation_token, object)?;
+                    }
                 }
             }
             self.next_line = line_number + 1;
@@ -191,7 +201,27 @@ impl Importer {
         Ok(())
     }
 
-    fn submit_object(&mut self, line_number: u64, size_bytes: usize, object: Object) -> Result<()> {
+    /// Returns the `creation_token` of the bucket that must receive `object`, or `None` if the filter excludes it.
+    /// Can block at the first object of each bucket.
+    fn select_bucket(&mut self, line_number: u64, object: &Object) -> Result<Option<u64>> {
+        let name = &object.bucket;
+        if let Some(filter) = &mut self.filter {
+            return Handle::current().block_on(filter.select_key(line_number, name, &object.key));
+        }
+        if !self.creation_tokens.contains_key(name) {
+            let bucket = Handle::current().block_on(fetch_bucket(&self.client, self.options, name))?;
+            self.creation_tokens.insert(name.clone(), bucket.creation_token);
+        }
+        Ok(Some(self.creation_tokens[name]))
+    }
+
+    fn submit_object(
+        &mut self,
+        line_number: u64,
+        size_bytes: usize,
+        creation_token: u64,
+        object: Object,
+    ) -> Result<()> {
         let (bucket, key, version) = object.into_import(self.restore_deleted);
         if *self.current_bucket.borrow() != bucket {
             self.current_bucket.send_replace(bucket.clone());
@@ -202,8 +232,9 @@ impl Importer {
             self.wait_for_window(self.in_flight_count - 1, MAX_WINDOW_BYTES)?;
         }
         self.key_counts[key_hash] += 1;
-        let operation =
-            Operation::from_mutation(WriteTarget::new(bucket, key), Mutation::Import(Box::new(version)));
+        let (target, mutation) =
+            (WriteTarget::new(bucket, key), Box::new(Mutation::Import(Box::new(version))));
+        let operation = Operation::WriteToBucket { creation_token, target, mutation };
         self.client.submit(operation.clone(), self.options, line_number, &self.sender);
         self.window.push_back(PendingLine { line_number, size_bytes, key_hash, operation: Some(operation) });
         self.window_bytes += size_bytes;
@@ -238,6 +269,10 @@ impl Importer {
                 ));
                 self.refused_count += 1;
                 self.first_refused_line = self.first_refused_line.min(tag);
+            }
+            Err(error) if error.code == ErrorCode::NoSuchBucket => {
+                let message = "its bucket was deleted during the import; no later bucket of that name received an object";
+                return failures.push((tag, Error::new(error.code, message)));
             }
             Err(error) => return failures.push((tag, error)),
         }
@@ -291,13 +326,6 @@ impl Importer {
     }
 }
 
-/// Blocks at the first object of each bucket.
-fn is_excluded(filter: &mut Option<RangeFilter>, line_number: u64, object: &Object) -> Result<bool> {
-    let Some(filter) = filter else { return Ok(false) };
-    let result = Handle::current().block_on(filter.select_key(line_number, &object.bucket, &object.key));
-    Ok(!result.map_err(|error| add_line_context(line_number, error))?)
-}
-
 /// Keeps an operation's error code, which decides the exit code. An import can be repeated, so no request ID is needed.
 fn add_line_context(line_number: u64, error: anyhow::Error) -> anyhow::Error {
     match error.downcast::<Error>() {
@@ -306,11 +334,12 @@ fn add_line_context(line_number: u64, error: anyhow::Error) -> anyhow::Error {
     }
 }
 
+/// Returns the `creation_token` of the bucket whose options it has checked.
 async fn create_bucket(
     client: &Client,
     call_options: Options,
     Bucket { name, stripe_count, stripe_depth, versioning, version_floor, .. }: Bucket,
-) -> Result<()> {
+) -> Result<u64> {
     let options = BucketOptions {
         versioning,
         version_floor: version_floor.min(MAX_RESTORED_VERSION_FLOOR),
@@ -318,24 +347,24 @@ async fn create_bucket(
     };
     let creation = Operation::CreateBucket { bucket: name.clone(), stripe_count, options };
     let existing = match client.execute(creation, call_options).await {
-        Ok(_) if options.version_floor == version_floor => return Ok(()),
-        Ok(_) => client.get_bucket(&name).await?,
-        Err(error) if error.code == ErrorCode::BucketExists => client.get_bucket(&name).await?,
+        Ok(_) | Err(Error { code: ErrorCode::BucketExists, .. }) => {
+            fetch_bucket(client, call_options, &name).await?
+        }
         // This code replaces `bucket_exists` while a copy of the request is unanswered.
         Err(error) if error.code == ErrorCode::OutcomeUnknown => {
-            client.get_bucket(&name).await.or(Err(error))?
+            fetch_bucket(client, call_options, &name).await.or(Err(error))?
         }
         Err(error) => return Err(error.into()),
     };
     ensure!(
-        existing.versioning == versioning,
+        existing.is_versioned == versioning,
         "bucket {name:?} exists with versioning={}; expected {versioning}",
-        existing.versioning
+        existing.is_versioned
     );
-    if existing.version_floor < version_floor {
+    if existing.version_base < version_floor {
         print_notice(format_args!(
             "Bucket {name} exists with a lower version_floor, so keys that the file lacks keep this cluster's versions."
         ));
     }
-    Ok(())
+    Ok(existing.creation_token)
 }

@@ -42,7 +42,10 @@ fn parse_range(text: &str) -> Result<PositionRange, String> {
 /// What the import does with the objects of one bucket name.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum BucketAction {
-    Restore(BucketLayout),
+    Restore {
+        layout: BucketLayout,
+        creation_token: u64,
+    },
     Skip,
     /// The operator must decide. Without a current bucket there is no layout, and any key may have been in the range.
     Refuse(Option<BucketLayout>),
@@ -62,7 +65,9 @@ fn choose_action(
     let is_deleted = entry.deleted.iter().any(is_exported)
         || (is_upgraded && entry.get_era() == 0 && entry.get_max_deleted_version() > 0);
     match &entry.current {
-        Some(bucket) if is_forced || is_exported(bucket) => BucketAction::Restore(bucket.layout),
+        Some(bucket) if is_forced || is_exported(bucket) => {
+            BucketAction::Restore { layout: bucket.layout, creation_token: bucket.creation_token }
+        }
         None if is_deleted && !is_forced => BucketAction::Skip,
         current => BucketAction::Refuse(current.as_ref().map(|bucket| bucket.layout)),
     }
@@ -107,8 +112,9 @@ impl RangeFilter {
         self.actions.remove(&bucket.name);
     }
 
-    /// Returns whether to import the object at `line_number`. Reports a refused bucket at its first key in the range.
-    pub async fn select_key(&mut self, line_number: u64, bucket: &str, key: &str) -> Result<bool> {
+    /// Returns the `creation_token` of the bucket that must receive the object at `line_number`, or `None` to ignore the
+    /// object. Reports a refused bucket at its first key in the range.
+    pub async fn select_key(&mut self, line_number: u64, bucket: &str, key: &str) -> Result<Option<u64>> {
         if !self.actions.contains_key(bucket) {
             let action = self.fetch_action(bucket).await?;
             self.actions.insert(bucket.to_owned(), action);
@@ -118,13 +124,15 @@ impl RangeFilter {
             self.arguments.ranges.iter().any(|range| range.contains(&position))
         };
         match self.actions[bucket] {
-            BucketAction::Restore(layout) => return Ok(is_in_range(layout)),
+            BucketAction::Restore { layout, creation_token } => {
+                return Ok(is_in_range(layout).then_some(creation_token));
+            }
             BucketAction::Refuse(layout) if layout.is_none_or(is_in_range) => {
                 self.refuse_bucket(line_number, bucket, layout.is_some())
             }
             BucketAction::Refuse(_) | BucketAction::Skip => {}
         }
-        Ok(false)
+        Ok(None)
     }
 
     fn get_exported_token(&self, bucket: &str) -> Option<&HexBytes> {
@@ -166,20 +174,8 @@ impl RangeFilter {
         self.first_refused_line = self.first_refused_line.min(line_number);
     }
 
-    /// Call once all writes have finished. They name their bucket, so they follow a recreation during the import.
-    pub async fn check_buckets(&self) -> Result<()> {
-        for (bucket, action) in &self.actions {
-            if let BucketAction::Restore(layout) = action
-                && let Some(current) = fetch_entry(&self.client, self.options, bucket.clone()).await?.current
-                && current.layout != *layout
-            {
-                let message = format!(
-                    "bucket {bucket:?} was recreated during the import, and may have received objects of the deleted \
-                     bucket; delete those that are older than the bucket"
-                );
-                return Err(Error::new(ErrorCode::PreconditionFailed, message).into());
-            }
-        }
+    /// Fails if a bucket was refused.
+    pub fn check_buckets(&self) -> Result<()> {
         if self.refused_bucket_count > 0 {
             let message = format!(
                 "refused {} buckets, which are named above; repeat the import with --restore-bucket or --skip-bucket \

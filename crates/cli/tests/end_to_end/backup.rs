@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 
@@ -11,6 +11,7 @@ use crate::cluster::{DevCluster, get_shared_cluster};
 use crate::compatibility::start_cluster_at_version_5;
 use crate::http::get_array;
 use crate::process::{CommandOutput, PROGRAM, wait_until};
+use crate::proxy::Proxy;
 
 fn run_line(cluster: &DevCluster, line: &str) -> CommandOutput {
     cluster.run_cli(&line.split(' ').chain(["--timeout", "100s", "--json"]).collect::<Vec<_>>())
@@ -342,24 +343,43 @@ fn report_unrestored_range_of_bucket_that_never_existed() {
     import_full_range(&get_shared_cluster(), &text, "").expect_failure(4, "it does not exist");
 }
 
-#[test]
-fn report_recreation_during_import_of_range() {
-    let cluster = get_shared_cluster();
-    let (bucket, text) = export_deleted_key(&cluster);
-    let mut command = cluster.build_client_command(PROGRAM);
-    command.args(["import", "-", "--timeout", "100s"]).args(FULL_RANGE_OPTIONS.split(' '));
+/// Recreates the bucket between two lines of an import. `command` names the endpoints.
+fn check_recreation_during_import(cluster: &DevCluster, mut command: Command, options: &str) {
+    let (bucket, text) = export_deleted_key(cluster);
+    let (first_lines, _end_line) = text.trim_end().rsplit_once('\n').unwrap();
+    command.args(["import", "-", "--timeout", "100s"]).args(options.split(' '));
     let mut child = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    child.stdin.as_mut().unwrap().write_all(text.as_bytes()).unwrap();
+    writeln!(child.stdin.as_mut().unwrap(), "{first_lines}").unwrap();
     wait_until(|| {
-        let output = run_line(&cluster, &format!("get {bucket} key"));
+        let output = run_line(cluster, &format!("get {bucket} key"));
         if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
     });
     for line in ["delete NAME key", "bucket delete NAME", "bucket create NAME"] {
-        run_line(&cluster, &line.replace("NAME", &bucket)).expect_success();
+        run_line(cluster, &line.replace("NAME", &bucket)).expect_success();
     }
+    let last_lines = format_object(&bucket, "late", 1) + r#"{"end": {"object_count": 2}}"#;
+    writeln!(child.stdin.as_mut().unwrap(), "{last_lines}").unwrap();
     let output = child.wait_with_output().unwrap();
-    assert_eq!(output.status.code(), Some(4), "{output:?}");
-    assert!(String::from_utf8_lossy(&output.stderr).contains("recreated during the import"), "{output:?}");
+    cluster.connect_http(0).get_object(&bucket, "late").expect_error(404, "no_such_key");
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("deleted during the import"), "{output:?}");
+}
+
+#[test]
+fn import_no_object_into_bucket_that_is_recreated_meanwhile() {
+    let cluster = get_shared_cluster();
+    for options in ["--restore-deleted", FULL_RANGE_OPTIONS] {
+        check_recreation_during_import(&cluster, cluster.build_client_command(PROGRAM), options);
+    }
+}
+
+#[test]
+fn import_no_object_through_proxy_into_bucket_that_is_recreated_meanwhile() {
+    let cluster = get_shared_cluster();
+    let proxy = Proxy::start(&cluster);
+    let mut command = cluster.build_client_command(PROGRAM);
+    command.env("ZONEMETA_ENDPOINT", &proxy.address);
+    check_recreation_during_import(&cluster, command, FULL_RANGE_OPTIONS);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use super::object::unpack_record;
 use crate::effects::CoreContext;
 use crate::errors::{build_no_such_key, build_outcome_unknown, build_protocol_error};
 use crate::options::Options;
-use crate::routing::call::{CallRequest, CallResult};
+use crate::routing::call::{CallRequest, CallResult, Failure};
 
 pub(super) fn forward_operation(operation: &mut Operation, context: &mut Context, event: Event) -> Step {
     if let Event::CallFinished { result, .. } = event {
@@ -46,7 +46,9 @@ fn find_write_target(operation: &mut Operation) -> Option<(&str, &str, &mut Opti
     match operation {
         Operation::PutObject(put) => Some((&put.bucket, &put.key, &mut put.request_id)),
         Operation::DeleteObject(delete) => Some((&delete.bucket, &delete.key, &mut delete.request_id)),
-        Operation::Write { target, .. } => Some((&target.bucket, &target.key, &mut target.request_id)),
+        Operation::Write { target, .. } | Operation::WriteToBucket { target, .. } => {
+            Some((&target.bucket, &target.key, &mut target.request_id))
+        }
         _ => None,
     }
 }
@@ -66,7 +68,7 @@ fn convert_result(operation: &mut Operation, result: CallResult) -> Result<Outpu
     let (answer, has_other_copy) = match result.reply {
         Ok(Reply::Executed(answer)) => (*answer, result.is_ambiguous),
         Ok(_) => (Err(build_protocol_error("Executed")), true),
-        Err(failure) => (Err(failure.into_error()), result.is_ambiguous),
+        Err(failure) => (Err(convert_failure(operation, failure)), result.is_ambiguous),
     };
     if !has_other_copy || operation.is_read() || matches!(operation, Operation::GetOutcome { .. }) {
         return answer;
@@ -79,6 +81,18 @@ fn convert_result(operation: &mut Operation, result: CallResult) -> Result<Outpu
         answer => return answer,
     };
     Err(build_outcome_unknown(&cause, find_write_target(operation).and_then(|(.., id)| id.take())))
+}
+
+/// A proxy rejects an operation as invalid only if it cannot decode it. It reports other errors in `Reply::Executed`.
+fn convert_failure(operation: &Operation, failure: Failure) -> Error {
+    match (operation, failure.into_error()) {
+        (Operation::WriteToBucket { .. }, Error { code: ErrorCode::InvalidArgument, message, .. }) => {
+            Error::invalid_argument(format!(
+                "the proxy rejected the operation ({message}); upgrade it from 0.2.0, or use the endpoints of nodes"
+            ))
+        }
+        (_, error) => error,
+    }
 }
 
 /// These have no request ID, so another copy could take effect again after a success, and after its reversal.

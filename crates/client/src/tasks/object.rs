@@ -77,6 +77,12 @@ impl ObjectTask {
         ObjectTask { resolver, key, uuid, action: Action::Write(condition, Box::new(mutation)), search: None }
     }
 
+    /// Restricts the task to the bucket with `creation_token`.
+    pub fn with_creation_token(mut self, creation_token: u64) -> ObjectTask {
+        self.resolver.creation_token = Some(creation_token);
+        self
+    }
+
     /// Prepares the end of the task, which frees or returns these.
     pub fn prefetch_fields(&self) {
         prefetch_value(self.key.as_str());

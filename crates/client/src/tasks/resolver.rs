@@ -25,6 +25,8 @@ pub(super) enum History {
 
 pub(super) struct BucketResolver {
     pub name: String,
+    /// If set, every bucket of the name with another [`BucketInfo::creation_token`] counts as absent.
+    pub creation_token: Option<u64>,
     history: History,
     entry: Option<Arc<CatalogEntry>>,
     /// Whether `entry` comes from a controller read that started after the operation did.
@@ -35,7 +37,14 @@ pub(super) struct BucketResolver {
 
 impl BucketResolver {
     pub fn new(name: String, history: History) -> BucketResolver {
-        BucketResolver { name, history, entry: None, is_linearizable: false, last_bucket_id: BucketId(0) }
+        BucketResolver {
+            name,
+            creation_token: None,
+            history,
+            entry: None,
+            is_linearizable: false,
+            last_bucket_id: BucketId(0),
+        }
     }
 
     /// Returns the next bucket, or `None` until a later event. Pass a finished call only if it was answered
@@ -60,7 +69,11 @@ impl BucketResolver {
         if let Some(bucket) = self.select_bucket() {
             return Ok(Some(bucket));
         }
-        match self.entry.as_ref().map(|entry| entry.current.is_some()) {
+        match self
+            .entry
+            .as_ref()
+            .map(|entry| entry.current.as_ref().is_some_and(|bucket| self.is_eligible(bucket)))
+        {
             None => context.read_catalog(&self.name, Source::Node),
             Some(false) if self.is_linearizable => return Err(build_no_such_bucket(&self.name)),
             // A shard has deleted the bucket, but it exists until the catalog says otherwise.
@@ -80,8 +93,11 @@ impl BucketResolver {
         self.entry.as_ref().expect("the name is resolved")
     }
 
-    /// Returns the deleted buckets from the selected one on.
+    /// Returns the deleted buckets from the selected one on, or none if `creation_token` is set.
     pub fn get_remaining_deleted_buckets(&self) -> &[BucketInfo] {
+        if self.creation_token.is_some() {
+            return &[];
+        }
         let deleted = &self.get_entry().deleted;
         let index = deleted.binary_search_by_key(&self.last_bucket_id, |bucket| bucket.layout.bucket_id);
         index.map_or(&[], |index| &deleted[index..])
@@ -92,6 +108,10 @@ impl BucketResolver {
         self.last_bucket_id = bucket.layout.bucket_id;
     }
 
+    fn is_eligible(&self, bucket: &BucketInfo) -> bool {
+        self.creation_token.is_none_or(|token| token == bucket.creation_token)
+    }
+
     fn select_bucket(&mut self) -> Option<BucketInfo> {
         let entry = self.entry.as_ref()?;
         let deleted = match self.history {
@@ -100,7 +120,8 @@ impl BucketResolver {
             History::SinceFirstResolution | History::All => &entry.deleted,
         };
         let mut buckets = deleted.iter().chain(&entry.current);
-        let bucket = buckets.find(|bucket| bucket.layout.bucket_id > self.last_bucket_id)?;
+        let bucket = buckets
+            .find(|bucket| bucket.layout.bucket_id > self.last_bucket_id && self.is_eligible(bucket))?;
         self.last_bucket_id = bucket.layout.bucket_id;
         Some(bucket.clone())
     }

@@ -93,6 +93,11 @@ impl Task {
                     core_context,
                 ))
             }
+            Operation::WriteToBucket { creation_token, target, mutation } => {
+                let WriteTarget { bucket, key, condition, request_id } = target;
+                let task = ObjectTask::new_write(bucket, key, request_id, condition, *mutation, core_context);
+                Task::Object(task.with_creation_token(creation_token))
+            }
             Operation::GetVersion { bucket, key, version } => {
                 Task::Object(ObjectTask::new_query(bucket, key, KeyQuery::Version(version)))
             }
