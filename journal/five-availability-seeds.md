@@ -3,17 +3,9 @@
 **Found by** the simulator, at `9bf18dd`. The diagnoses come from its traces. No fix was attempted, and only the tests named below exist.
 To reproduce one, build that commit and run `RUST_LOG=trace zonemeta-simulator --seeds N --trace`.
 
-## 36865: a client stays at a node whose worker is paused
+## 36865 and 35292: clients (fixed)
 
-Node 2's worker pauses at 106.4 s, and the node still answers pings. Shard 5 has a new leader at 108.4 s. The client sends a verification and three puts for that shard to node 2,
-and in 10 s sends the verification to no other node. Its call for shard 7, which node 2 also led, moves on after 1 s. The voters of shard 5 had been nodes 2, 4 and 6,
-of which 4 was paused and 6 cut off. A cached route with those three, which nothing refreshes while node 2 answers pings, would explain it. That is not confirmed.
-
-## 35292: a client repeats its calls too slowly after restarts
-
-Four nodes restart at 108.9 s. Shard 4 has a leader at 109.8 s, and serves other requests. Twelve puts are each sent several times in the first 0.3 s.
-The client's verifications then leave at falling rates, about one per second from 114 s, and the last calls pass their deadline of 10 s.
-That fits an exhausted retry budget, whose state the trace does not show.
+See [the stuck leader](stuck-leader-with-suspect-followers.md) and [the wait for tokens](redirected-calls-wait-for-tokens.md).
 
 ## 44742: standbys leave beside a lossy voter
 

@@ -13,12 +13,18 @@ Likewise, calls of a single attempt never left a stuck leader.
 
 **First attempt.** Passing the choice to the search's next probe. That fixed the seed, but not the calls of a single attempt.
 
-**What remains.** A call leaves a node only after 250 ms without its answer, so a client whose calls all end sooner stays. The limit keeps a slow request from looking like a stuck worker, and a ping does not tell them apart.
-Refusing pings on a node that counts as down would, but changes every client's failover, and was not tried. `known_issue_stay_at_stuck_successor_with_short_timeouts` shows it. Use a timeout of 400 ms or more, or stop the node.
-
 **Cost.** After a request that takes longer than its attempt on an otherwise idle shard, other calls can take one redirect.
 
 **Tests.** `leave_stuck_successor_while_new_calls_keep_arriving` and `leave_stuck_leader_with_single_attempts`.
+
+## Short timeouts
+
+A call left a node only after 250 ms without its own answer, so a client whose calls all ended sooner stayed. The route now keeps the send time of the first copy that timed out, until a success or that node's next rejection,
+and the 250 ms count from then. The node must still have answered a later request. Immediate retries, and calls behind a congested window, count only their own copy, so that they open no further connections.
+
+**Cost.** If all calls of a shard time out at a leader that is only slow, they take a redirect at most every 250 ms.
+
+**Tests.** `leave_stuck_successor_with_short_timeouts` was the expected failure. Also `stay_at_leader_that_rejects_calls_between_short_timeouts`.
 
 ## A shard that the client's map lacks
 

@@ -22,6 +22,8 @@ pub(crate) const TOKENS_PER_DIAL: u32 = 4;
 pub(crate) struct Budget {
     /// The capacity minus the available tokens.
     spent_count: f64,
+    /// As of `refilled_at`.
+    capacity: f64,
     refilled_at: MonotonicTime,
 }
 
@@ -53,7 +55,36 @@ impl Budget {
         let capacity = window.get_size() + if window.is_congested() { 1.0 } else { RESERVE_TOKEN_COUNT };
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         let refill_count = window.get_size().max(1.0) * elapsed.div_duration_f64(REFILL_TIME);
-        self.spent_count = (self.spent_count.min(capacity) - refill_count).max(0.0);
+        // An open window shrinks for lack of use, faster than the refill. That must not take the next token.
+        let available_count = std::mem::replace(&mut self.capacity, capacity) - self.spent_count;
+        let kept_count = if window.is_congested() { 0.0 } else { available_count.clamp(0.0, 1.0) };
+        self.spent_count = (self.spent_count.min(capacity - kept_count) - refill_count).max(0.0);
         if now < window.silence.get_send_time() { 0.0 } else { capacity - self.spent_count }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::flow::delay::Delays;
+
+    #[test]
+    fn keep_returned_token_while_open_window_shrinks() {
+        let (mut budget, mut window, mut now) = (Budget::default(), Window::new(), MonotonicTime::default());
+        while budget.withdraw_token(now, &window) {}
+        let delay = Duration::from_millis(10);
+        for round_index in 0..8 {
+            let previous_size = window.get_size();
+            now = now + 20 * delay;
+            while budget.withdraw_token(now, &window) {}
+            window.record_answer(
+                now,
+                Delays { latency: delay, round_trip: delay, queueing_delay: Duration::ZERO },
+            );
+            assert!(window.get_size() < previous_size && !window.is_congested());
+            budget.record_success(true);
+            assert!(budget.withdraw_token(now, &window), "no token in round_index={round_index}");
+            assert!(!budget.withdraw_token(now, &window));
+        }
     }
 }

@@ -121,6 +121,8 @@ pub(super) struct Call {
     pub attempts: AttemptCounts,
     pub attempt_deadline: MonotonicTime,
     pub hop_count: u32,
+    /// When the current hop began, until its copy is sent.
+    pub hop_started_at: Option<MonotonicTime>,
     pub phase: Phase,
     pub timer: TimerKey,
     /// The unanswered copies, oldest first; at most one per peer and attempt.
@@ -168,6 +170,7 @@ impl Call {
             attempts: AttemptCounts::default(),
             attempt_deadline: deadline,
             hop_count: 0,
+            hop_started_at: None,
             phase: Phase::Sent,
             timer: TimerKey::default(),
             copies: SmallVec::new(),

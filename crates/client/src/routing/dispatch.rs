@@ -129,6 +129,7 @@ impl Router {
         let call = &mut self.calls[key];
         (call.next_peer, call.relaying_peer) = (next_peer, None);
         call.hop_count = call.hop_count.saturating_add(1);
+        call.hop_started_at = Some(self.core_context.now.monotonic);
         if call.hop_count <= RESERVED_HOP_COUNT {
             call.reserve_retry_token(&mut self.core_context.budget);
         }
@@ -142,6 +143,7 @@ impl Router {
             // Through the timer, so that immediate retries with a zero timeout do not recurse.
             return self.set_timer(key, Phase::Sent, now + Duration::from_nanos(1));
         }
+        self.resume_outdated_hop(key);
         if self.wait_for_search(key) {
             return;
         }
@@ -180,8 +182,22 @@ impl Router {
                 return self.set_timer(key, Phase::Delayed, now + delay);
             }
         }
-        self.calls[key].next_peer = None;
+        (self.calls[key].next_peer, self.calls[key].hop_started_at) = (None, None);
         self.set_timer(key, Phase::Sent, attempt_deadline);
+    }
+
+    /// Treats the call like the waiters of a finished search if, since its hop began, a leader has served the route or
+    /// `next_peer` has left it. A call is not among those during its backoff, and `next_peer` would only redirect it.
+    fn resume_outdated_hop(&mut self, key: CallKey) {
+        let call = &mut self.calls[key];
+        if let Some(started_at) = call.hop_started_at
+            && let Some(route) = self.routes.find_route(call.route_key)
+            && (route.last_success.is_some_and(|(time, _)| time > started_at)
+                || call.next_peer.is_some_and(|peer| peer != route.leader && !route.members.contains(&peer)))
+        {
+            (call.next_peer, call.hop_started_at) = (None, None);
+            call.reserve_retry_token(&mut self.core_context.budget);
+        }
     }
 
     /// Returns whether a copy would probably turn a certain `retry_later` into `outcome_unknown`.

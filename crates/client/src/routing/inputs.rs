@@ -208,9 +208,12 @@ impl Router {
         let route_key = self.calls[copy.call].route_key;
         // A proxy that the client has left still answers earlier calls.
         let selects_peer = is_from_leader && !self.is_proxied();
-        if let Some(route) = self.routes.find_route(route_key).filter(|_| selects_peer) {
-            (route.leader, route.leaderless_since) = (copy.peer, None);
-            route.last_success = Some((self.core_context.now.monotonic, copy.peer));
+        if let Some(route) = self.routes.find_route(route_key) {
+            route.first_timeout = None;
+            if selects_peer {
+                (route.leader, route.leaderless_since) = (copy.peer, None);
+                route.last_success = Some((self.core_context.now.monotonic, copy.peer));
+            }
         }
         let call = &self.calls[copy.call];
         let is_shared = !matches!(call.owner, Owner::Operation { .. });
@@ -222,6 +225,9 @@ impl Router {
 
     fn handle_rejection(&mut self, copy: RequestCopy, rejection: Rejection) {
         let (key, route_key) = (copy.call, self.calls[copy.call].route_key);
+        if let Some(route) = self.routes.find_route(route_key) {
+            route.first_timeout.take_if(|(peer, _)| *peer == copy.peer);
+        }
         let address = &self.peers[copy.peer].address;
         let error = match rejection {
             Rejection::BucketDeleted => {
@@ -295,10 +301,11 @@ impl Router {
     }
 
     fn handle_attempt_timeout(&mut self, key: CallKey) {
-        let (now, call) = (self.get_time(), &self.calls[key]);
         // A copy for a suspect node is no longer awaited once the call has moved on to another replica.
-        let mut copies = call.copies.iter().map(|&copy_key| self.copies[copy_key]);
-        let oldest_copy = copies.find(|&copy| self.is_awaited(copy) || !self.peers.is_suspect(copy.peer));
+        let oldest_copy = (self.calls[key].copies.iter().map(|&copy_key| self.copies[copy_key]))
+            .find(|&copy| self.is_awaited(copy) || !self.peers.is_suspect(copy.peer));
+        let unanswered_since = oldest_copy.map(|copy| self.record_timeout(copy)).unwrap_or_default();
+        let (now, call) = (self.get_time(), &self.calls[key]);
         let route = self.routes.find_effective_route(call.route_key);
         let unreachable_route = route.filter(|route| route.find_responsive_peer(&self.peers).is_none());
         let silent_peer = oldest_copy.map(|copy| copy.peer).or(unreachable_route.map(|route| route.leader));
@@ -312,8 +319,8 @@ impl Router {
         // A node that answers later requests may have a stuck worker, or be cut off. Another replica knows.
         if let (Some(copy), Some(peer)) = (oldest_copy, call.last_peer)
             && now >= copy.held_until
-            && now - copy.sent_at >= LEADER_CONFIRMATION_TIME / 2
-            && self.peers[peer].answered_sent_at > copy.sent_at
+            && now - unanswered_since >= LEADER_CONFIRMATION_TIME / 2
+            && self.peers[peer].answered_sent_at > unanswered_since
         {
             // A relaying member takes precedence over the route's choice, and stays until it is replaced.
             // Behind a long queue, answers overtake each other, and a further connection would lengthen it.
@@ -329,6 +336,20 @@ impl Router {
         self.fail_attempt(key, build_retry_later(message, None), silent_peer.is_some(), Duration::ZERO);
     }
 
+    /// Returns since when the peer of `copy` has left the shard's calls unanswered. Under congestion and for an immediate
+    /// retry, only `copy` counts: the timeouts of other calls would put a further connection into use.
+    fn record_timeout(&mut self, copy: RequestCopy) -> MonotonicTime {
+        let call = &self.calls[copy.call];
+        let is_shared = matches!(call.route_key, RouteKey::Shard(_))
+            && call.options.retry == RetryPolicy::Backoff
+            && !self.core_context.window.is_congested();
+        let Some(route) = self.routes.find_route(call.route_key).filter(|_| is_shared) else {
+            return copy.sent_at;
+        };
+        route.first_timeout.take_if(|(peer, _)| *peer != copy.peer);
+        route.first_timeout.get_or_insert((copy.peer, copy.sent_at)).1.min(copy.sent_at)
+    }
+
     /// Also redirects the shard's other calls, because this one may end or wait behind a newer prober. Immediate retries
     /// do so only in a search: under overload, their timeouts would move whole shards to further connections.
     fn rotate_after_timeout(&mut self, key: CallKey, previous: PeerIndex) {
@@ -338,7 +359,13 @@ impl Router {
             && (call.options.retry == RetryPolicy::Backoff || self.searches.contains_key(&call.route_key))
             && let Some(route) = self.routes.find_route(call.route_key)
         {
-            route.leader = next_peer;
+            (route.leader, route.first_timeout) = (next_peer, None);
+            // No other member is responsive, so no redirect would name the nodes that have replaced them.
+            if self.peers.is_suspect(next_peer) {
+                let start = route.start.clone();
+                self.routes.request_refresh(start);
+                self.probe_suspect_members(call.route_key, previous);
+            }
         }
     }
 

@@ -87,13 +87,10 @@ impl Router {
             }
         };
         if is_stale {
-            // Nothing else probes a member whose suspicion dates from an earlier fault.
-            for &member in route.members.iter().take(MAX_PROBED_MEMBER_COUNT) {
-                if leader.is_none() && member != copy.peer && self.peers.is_suspect(member) {
-                    self.peers.request_answer(&mut self.core_context, member, route_key, false);
-                }
-            }
             self.routes.request_refresh(route.start.clone());
+            if leader.is_none() {
+                self.probe_suspect_members(route_key, copy.peer);
+            }
         }
         match leader_peer {
             Some(peer) if self.peers.is_suspect(peer) => {
@@ -107,6 +104,16 @@ impl Router {
             _ => self.start_search(key, self.get_time()),
         }
         self.start_hop(key, Some(next_peer));
+    }
+
+    /// Nothing else probes a member whose suspicion dates from an earlier fault.
+    pub(super) fn probe_suspect_members(&mut self, route_key: RouteKey, excluded_peer: PeerIndex) {
+        let Some(route) = self.routes.find_effective_route(route_key) else { return };
+        for &member in route.members.iter().take(MAX_PROBED_MEMBER_COUNT) {
+            if member != excluded_peer && self.peers.is_suspect(member) {
+                self.peers.request_answer(&mut self.core_context, member, route_key, false);
+            }
+        }
     }
 
     pub(super) fn handle_wrong_shard(&mut self, copy: RequestCopy, descriptors: Vec<ShardDescriptor>) {

@@ -26,6 +26,9 @@ pub(super) struct Route {
     pub last_success: Option<(MonotonicTime, PeerIndex)>,
     /// The first answer without a leader since the latest success. It outlasts short calls.
     pub leaderless_since: Option<MonotonicTime>,
+    /// The peer and the send time of the first copy that has timed out since the latest success, and since that
+    /// peer's latest rejection. It outlasts short calls.
+    pub first_timeout: Option<(PeerIndex, MonotonicTime)>,
     /// The start of the shard.
     pub start: Position,
 }
@@ -33,7 +36,14 @@ pub(super) struct Route {
 impl Route {
     fn new(members: Vec<PeerIndex>) -> Option<Route> {
         let (leader, start) = (*members.first()?, Position::default());
-        Some(Route { leader, members, last_success: None, leaderless_since: None, start })
+        Some(Route {
+            leader,
+            members,
+            last_success: None,
+            leaderless_since: None,
+            first_timeout: None,
+            start,
+        })
     }
 
     fn presume_leader(&mut self, leader: Option<PeerIndex>) {

@@ -266,9 +266,82 @@ fn leave_stuck_successor_while_new_calls_keep_arriving() {
 }
 
 #[test]
-#[should_panic(expected = "every call waits for node 2")]
-fn known_issue_stay_at_stuck_successor_with_short_timeouts() {
-    assert_third_voter_is_asked(100, Duration::from_millis(200));
+fn leave_stuck_successor_with_short_timeouts() {
+    for timeout_ms in [50, 100, 200, 300] {
+        assert_third_voter_is_asked(20, Duration::from_millis(timeout_ms));
+    }
+}
+
+/// Each answer ends the series of timeouts.
+#[test]
+fn stay_at_leader_that_rejects_calls_between_short_timeouts() {
+    let mut harness = Harness::new();
+    for _ in 0..20 {
+        harness.submit_with_options(build_slot_read(0), Options::with_timeout(Duration::from_millis(100)));
+        harness.take_request(1);
+        harness.advance_time(50);
+        harness.submit(Operation::CallNode { node_id: NodeId(1), body: Box::new(RequestBody::Ping) });
+        harness.advance_time(60);
+        harness.submit_with_options(build_slot_read(0), build_options(100, 1, RetryPolicy::Backoff));
+        harness.answer_next(1, Err(OVERLOADED));
+    }
+}
+
+/// Node 1 answers only pings. Nodes 2 and 3 are suspect, and `serving_node` leads according to `map`.
+fn assert_stuck_leader_is_left(map: &ClusterMap, serving_node: u16) {
+    let mut harness = Harness::new();
+    harness.silent_nodes.extend([2, 3]);
+    for node in [2, 3, 1] {
+        let ping = Operation::CallNode { node_id: NodeId(node), body: Box::new(RequestBody::Ping) };
+        harness.submit_with_options(ping, build_options(100, 1, RetryPolicy::Backoff));
+        harness.advance_time(5_000);
+    }
+    harness.submit(build_slot_read(0));
+    harness.silent_nodes.remove(&serving_node);
+    for _ in 0..45 {
+        harness.submit(Operation::CallNode { node_id: NodeId(1), body: Box::new(RequestBody::Ping) });
+        harness.advance_time(100);
+        while let Some(sent) = harness.requests.pop_front() {
+            match sent.request.body {
+                RequestBody::Shard(..) if sent.node == serving_node => return,
+                RequestBody::Shard(..) => {}
+                _ => harness.answer(&sent, Ok(Reply::Map(Arc::new(map.clone())))),
+            }
+        }
+    }
+    panic!("no read has reached serving_node={serving_node}");
+}
+
+#[test]
+fn refresh_map_when_stuck_leader_has_only_suspect_followers() {
+    assert_stuck_leader_is_left(&build_map_after_replacement(2), 4);
+}
+
+#[test]
+fn probe_suspect_followers_of_stuck_leader() {
+    assert_stuck_leader_is_left(&build_map(), 3);
+}
+
+/// The calls use up the budget during an election. Their attempts end together, and with them the search.
+#[test]
+fn resume_redirected_calls_without_tokens_once_leader_serves_their_shard() {
+    let mut harness = Harness::new();
+    (0..16).for_each(|_| harness.submit(build_slot_read(0)));
+    while harness.now_ms < 2_001 {
+        harness.answer_in_rounds(|_| Err(Rejection::NotLeader { leader: None }));
+        harness.advance_time(1);
+    }
+    harness.submit(build_slot_read(0));
+    let mut redirect_count = 0;
+    for _ in 0..300 {
+        harness.answer_in_rounds(|sent| {
+            redirect_count += usize::from(sent.node != 1);
+            if sent.node == 1 { Ok(Reply::Record(None)) } else { build_redirect(1) }
+        });
+        harness.advance_time(1);
+    }
+    assert_eq!(harness.results.len(), 17);
+    assert!(redirect_count <= 1, "redirect_count is {redirect_count}; expected at most 1");
 }
 
 /// The call uses the route for any node.
