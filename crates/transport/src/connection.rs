@@ -25,6 +25,8 @@ use crate::{
 
 const MAX_HELLO_BYTES: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A proxy sends its `Hello` unprompted after this long, because a caller may read before it sends.
+const CALLER_HELLO_TIMEOUT: Duration = Duration::from_secs(1);
 /// Keepalive probes close an idle connection whose remote host has vanished.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// Closes a connection whose remote end has stopped reading, or stopped answering probes. Connections outlast a
@@ -357,7 +359,13 @@ async fn read_and_answer_hello(
     cluster_id: ClusterId,
 ) -> Result<(Hello, Hello, FrameBuffer), TransportError> {
     let mut reader = FrameReader::new(&mut stream, MAX_HELLO_BYTES);
-    let (remote_hello, buffer) = (read_hello(&mut reader).await, reader.buffer);
+    let Ok(remote_hello) = tokio::time::timeout(CALLER_HELLO_TIMEOUT, read_hello(&mut reader)).await else {
+        let (hello, buffer) = (Hello::new(Some(cluster_id), None), reader.buffer);
+        send_hello(&mut stream, &hello).await?;
+        let mut reader = FrameReader::with_buffer(stream, buffer);
+        return Ok((hello, read_hello(&mut reader).await?, reader.buffer));
+    };
+    let buffer = reader.buffer;
     let is_old_client = remote_hello.as_ref().is_ok_and(|remote| remote.cluster_id == Some(ClusterId(0)));
     let hello = Hello::new((!is_old_client).then_some(cluster_id), None);
     let send_result = send_hello(&mut stream, &hello).await;
