@@ -25,4 +25,5 @@ Until a merge replaces the table, each start recomputes its index from the block
 
 ## Test
 
-`finish_scrub_that_cannot_rewrite_unreadable_metadata`.
+`finish_scrub_that_cannot_rewrite_unreadable_metadata` and
+`record_failure_when_the_idle_flush_thread_cannot_measure_the_free_space`.

@@ -185,3 +185,29 @@ impl BackgroundThread {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_storage::memory::MemoryFileSystem;
+    use zonemeta_storage::{Engine, WriteBatchBuilder};
+
+    use super::*;
+    use crate::{EngineOptions, TieredEngine};
+
+    /// A buffered deletion makes the idle thread measure the free space. No merge thread runs, which would do so too.
+    #[test]
+    fn record_failure_when_the_idle_flush_thread_cannot_measure_the_free_space() {
+        let (fs, options) = (MemoryFileSystem::new(0), EngineOptions::create_for_tests(1));
+        let engine = TieredEngine::open(Arc::new(fs.clone()), "/engine".as_ref(), options).unwrap();
+        let mut builder = WriteBatchBuilder::default();
+        builder.delete_range(b"a", b"b");
+        engine.write(&[builder.take_batch()]).unwrap();
+        fs.fail_after(Some(0));
+        let (store, scheduler) = (engine.store.clone(), Arc::default());
+        assert!(BackgroundThread { store, scheduler, class: WriteClass::Flush }.run_until_failure().is_err());
+        assert!(
+            engine.get_write_pressure().is_err(),
+            "the flush thread has ended without a recorded failure"
+        );
+    }
+}
