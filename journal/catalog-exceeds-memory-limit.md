@@ -19,6 +19,11 @@ controller applies the lowest. A limit stays while its node is down, and ends af
 (`known_issue_exceed_catalog_memory_that_is_lowered_below_the_existing_names`). No name can be removed. Refusing the start was rejected: it would stop every node of a cluster in which 0.2.0 created more names, and
 a node that exceeds this share usually still runs.
 
+**Failed attempt.** A prototype cut each node's copy to the names that its share allows, so that clients ask the controller for the others. It passed that test. Three nodes were
+restarted with `memory_mib = 128` and 100,000 names, once with each build and without load. The peak on the controller's leader fell from 164 to 124 MiB, and stayed at 88 MiB on the others, which decode the whole
+stored copy. The leader still holds every name, so a slightly larger catalog exceeds the limit again. In return, 83,616 buckets would depend on the controller for each new client,
+although reads and writes must continue without it. The prototype was discarded.
+
 **Follow-up.** A model-run review found that the error named no remedy, and omitted that deleted buckets count, so an operator would delete buckets in vain. It now names both.
 
 **Tests.** `refuse_only_new_names_beyond_the_memory_of_the_catalog`, `refuse_new_bucket_names_beyond_the_memory_of_the_smallest_node`.

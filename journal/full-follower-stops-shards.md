@@ -29,5 +29,9 @@ The leader alone decides whether a commit needs the voter, so the two cannot dis
 leader could also [fail to serve reads](blocked-voter-gets-no-tail.md). Acknowledgements of garbage no longer reach a node that has no space for entries. Writes are still refused while a catch-up passes between the two levels, and before `admin upgrade`
 (`known_issue_refuse_puts_while_abandoned_data_fills_a_disk_before_the_upgrade`), because a node of 0.2.0 neither decodes the new values nor drops entries.
 
+**Failed attempt for version 5.** A heartbeat of that version can only state a level, so a prototype reported a disk with abandoned data as having room. That test then passed.
+But leaders sent every entry, and the node with a 32 MiB disk exited with `no storage space` at the 123rd put of 256 KiB. Dropping those entries is no remedy either: a leader of 0.2.0 would go on
+admitting writes while its quorum needs that voter, and they would time out instead of being refused. The prototype was discarded.
+
 **Tests.** `accept_writes_while_missed_entries_exceed_the_disk_of_a_voter`, `accept_puts_in_every_shard_of_a_node_that_the_missed_entries_of_one_have_filled`,
 `accept_puts_while_abandoned_data_fills_the_disk_of_a_voter` and `refuse_writes_by_the_disk_of_a_blocked_voter_that_the_quorum_needs`.
