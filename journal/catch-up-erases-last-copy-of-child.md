@@ -15,7 +15,7 @@ not, they went to an incomplete replica of the child, which a recovery refused.
 ## Fix
 
 The node keeps them as *old rows*: a list of ranges, each with its machine state (`crates/replication/src/range_claims/old_rows.rs`).
-A range leaves the list when a replica claims it, when the map shows that its shard has no replica on the node, or when the disk fills up.
+A range leaves the list when a replica claims it, or when the map shows that its shard has no replica on the node. At first, [a full disk](full-disk-erases-old-rows.md) removed it too.
 A shard without a complete replica is recovered from old rows, or from those of an incomplete
 replica.
 

@@ -19,6 +19,16 @@ damage. They read their devices for it, so it covers [damage that no read has fo
 the operator empties its data directory.
 
 **Limit.** A failed checksum in the log, the identity or both manifests still abandons a disk at once. Waiting would not make that disk readable.
+Its files stay while both other voters are damaged (`keep_files_of_corrupt_disk_beside_two_damaged_voters`), and [after a recovery](recovery-removes-abandoned-data.md), but nothing reads their rows
+(`known_issue_abandon_last_intact_rows_with_a_corrupt_log`, `_a_corrupt_identity` and `_corrupt_manifests`). These fixes were rejected by reading, and not built:
+
+| Approach | Why it fails |
+|---|---|
+| Start under the same disk ID | A corrupt log may have lost a vote or an acknowledged entry, and without the identity's history no peer can exclude a rollback. One damaged disk could then lose a write |
+| Repair the other voters from the abandoned tables | A repair needs rows as of the requester's applied entry. The tables end at the last flush, and without the rest of the log a key may have a later put or delete. The voter would serve an old version |
+| Order the tables without a manifest | Only the manifest says which tables are current and which ranges were deleted, so deleted rows could return |
+
+What remains is an offline tool that exports such rows as possibly outdated, for the operator to judge. It does not exist.
 
 **Tests.** `keep_unreadable_disk_beside_two_damaged_voters`, `abandon_unreadable_disk_once_a_damaged_voter_is_repaired`, and on real processes
 `abandon_unreadable_disk_only_after_it_has_repaired_two_damaged_voters`.

@@ -12,6 +12,6 @@ in which an added node has no replica at all, so its first tick erased them. [Ke
 **Fix.** A descriptor of generation 1 no longer causes the erasure. Old rows belong to the child of a split, whose generation is at least 2, so
 such a descriptor is always outdated. This also covers a corrupt or missing file, which a rule for read errors alone would not.
 
-**Cost.** The rows keep their space until the controller has sent the map, or the disk fills up.
+**Cost.** The rows keep their space until the controller has sent the map.
 
 **Test.** `keep_old_rows_through_a_start_that_cannot_read_the_map`.

@@ -391,6 +391,53 @@ fn keep_unreadable_disk_beside_two_damaged_voters() {
     cluster.assert_recovery();
 }
 
+/// The third voter has the only intact copy of some rows, and `damage_disk` makes it abandon its disk.
+fn restart_with_corrupt_disk_beside_two_damaged_voters(damage_disk: fn(&VirtualDisk)) -> (Cluster, NodeId) {
+    let (mut cluster, third) = start_with_damaged_sources(2);
+    damage_disk(&cluster[third].disk);
+    cluster[third].power_on();
+    cluster.run_for(20 * SECOND);
+    (cluster, third)
+}
+
+#[test]
+fn keep_files_of_corrupt_disk_beside_two_damaged_voters() {
+    for damage_disk in [corrupt_first_batch, corrupt_identity, corrupt_engine] {
+        let (cluster, third) = restart_with_corrupt_disk_beside_two_damaged_voters(damage_disk);
+        assert_eq!(crate::readiness::count_disk_directories(&cluster, third), 2);
+    }
+}
+
+/// journal/damaged-voters-count-as-sources.md explains why this fails for each kind of corruption.
+fn check_repair_from_corrupt_disk(damage_disk: fn(&VirtualDisk)) {
+    let (cluster, _) = restart_with_corrupt_disk_beside_two_damaged_voters(damage_disk);
+    let is_repaired = NODE_IDS.iter().all(|&node_id| list_damaged_spans(&cluster, node_id).is_empty());
+    assert!(is_repaired, "the abandoned rows have repaired no voter");
+}
+
+#[test]
+fn repair_two_damaged_voters_from_a_disk_without_corruption() {
+    check_repair_from_corrupt_disk(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "the abandoned rows have repaired no voter")]
+fn known_issue_abandon_last_intact_rows_with_a_corrupt_log() {
+    check_repair_from_corrupt_disk(corrupt_first_batch);
+}
+
+#[test]
+#[should_panic(expected = "the abandoned rows have repaired no voter")]
+fn known_issue_abandon_last_intact_rows_with_a_corrupt_identity() {
+    check_repair_from_corrupt_disk(corrupt_identity);
+}
+
+#[test]
+#[should_panic(expected = "the abandoned rows have repaired no voter")]
+fn known_issue_abandon_last_intact_rows_with_corrupt_manifests() {
+    check_repair_from_corrupt_disk(corrupt_engine);
+}
+
 #[test]
 fn abandon_unreadable_disk_once_a_damaged_voter_is_repaired() {
     let (mut cluster, third) = start_with_damaged_sources(1);

@@ -7,6 +7,7 @@ use zonemeta_protocol::{
     ShardRequest, WriteOutcome,
 };
 use zonemeta_replication::{RangeClaims, row_keys};
+use zonemeta_storage::FileSystem;
 
 use crate::harness::*;
 use crate::moves::move_to_new_node;
@@ -624,6 +625,59 @@ fn recover_child_from_voter_that_left_the_parent_while_its_map_lacked_the_split(
     move_to_new_node(&mut cluster, SHARD, third);
     remove_parent_with_stale_map(&mut cluster, third);
     recover_child_from_old_rows(&mut cluster, child, third);
+}
+
+/// Removes the parent from the third voter, which has missed the split. Returns the child and that voter.
+fn start_with_old_rows(cluster_version: u32) -> (Cluster, ShardDescriptor, NodeId) {
+    let (mut cluster, [.., third]) =
+        Cluster::start_with(0, |settings| settings.initial_cluster_version = cluster_version);
+    let child = split_without_voter(&mut cluster, third);
+    move_to_new_node(&mut cluster, SHARD, third);
+    cluster.publish_descriptor(SHARD);
+    cluster.publish_descriptor(CHILD);
+    cluster[third].power_on();
+    cluster.wait_until("the parent is removed", |cluster| {
+        cluster[third].get_node().is_some() && cluster.find_replica(third, SHARD).is_none()
+    });
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.has_record(third, UPPER_KEY), "the voter has erased the child's rows");
+    (cluster, child, third)
+}
+
+fn fill_disk(cluster: &mut Cluster, node_id: NodeId) {
+    let fs = &cluster[node_id].disk.fs;
+    let space = fs.get_space("/".as_ref()).unwrap();
+    fs.set_capacity((space.total_bytes - space.available_bytes) * 5 / 4);
+    cluster.run_for(3 * SECOND);
+    let fullness = cluster[node_id].get_node().unwrap().liveness.get_view().disk.fullness;
+    assert_ne!(fullness, zonemeta_protocol::DiskFullness::Available);
+}
+
+#[test]
+fn recover_child_from_old_rows_after_the_disk_was_full() {
+    let (mut cluster, child, third) = start_with_old_rows(zonemeta_protocol::VERSION_6);
+    fill_disk(&mut cluster, third);
+    assert!(cluster.has_record(third, UPPER_KEY), "the full disk has erased the child's rows");
+    cluster[third].disk.fs.set_capacity(u64::MAX);
+    // The child refuses puts until the node has measured its disk again.
+    cluster.run_for(2 * SECOND);
+    recover_child_from_old_rows(&mut cluster, child, third);
+}
+
+#[test]
+fn replace_old_rows_on_a_full_disk_once_their_shard_reaches_the_node() {
+    let (mut cluster, _, third) = start_with_old_rows(zonemeta_protocol::VERSION_6);
+    fill_disk(&mut cluster, third);
+    cluster.network.remove_all_rules();
+    cluster.wait_until("the child claims the rows", |cluster| cluster.find_replica(third, CHILD).is_some());
+    assert!(!cluster[third].get_workers()[0].has_old_rows());
+}
+
+/// journal/removed-parent-erases-unknown-child.md has the cause.
+#[test]
+#[should_panic(expected = "the voter has erased the child's rows")]
+fn known_issue_erase_rows_of_missed_split_before_the_upgrade() {
+    start_with_old_rows(zonemeta_protocol::VERSION_6 - 1);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{DiskFullness, PositionRange, VERSION_6};
+use zonemeta_protocol::{PositionRange, VERSION_6};
 use zonemeta_storage::{KeySpan, StorageResult, WriteBatchBuilder};
 
 use crate::{ReplicaContext, row_keys};
@@ -80,18 +80,16 @@ impl ReplicaContext {
         }
     }
 
-    /// Erases the old rows of the shards that have no replica on this node, and all of them if the disk is filling up.
-    /// Call periodically.
+    /// Erases the old rows of the shards that have no replica on this node. The others stay even on a full disk: their
+    /// shard claims the range as soon as it reaches this node, and until then they may be its last copy. Call periodically.
     pub fn erase_unneeded_old_rows(&self) -> StorageResult<()> {
         let (_claims, mut old_rows) = (self.claims.lock_ranges(), self.claims.lock_old_rows());
-        let has_space = self.view.disk.fullness == DiskFullness::Available;
         let mut unneeded_ranges = Vec::new();
         for (range, origin) in &old_rows.0 {
             for shard in &self.map.shards[self.map.find_shard_index(&range.start)..] {
                 let Some(part) = shard.range.intersect(range) else { break };
                 // Up to `origin.generation`, a descriptor precedes the split that left these rows, and possibly this node's addition.
-                let is_needed = has_space
-                    && (shard.generation <= origin.generation || shard.has_replica_on(self.node_id));
+                let is_needed = shard.generation <= origin.generation || shard.has_replica_on(self.node_id);
                 unneeded_ranges.extend((!is_needed).then_some(part));
             }
         }
