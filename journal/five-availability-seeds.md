@@ -24,5 +24,5 @@ The first `Hold` requests leave 1 and 2 s after the loss. A candidate's answer c
 ## 41816: a listed wait that the check rejects
 
 Node 3 of three fails at the instant at which node 2 starts, so node 2 [may wait](../docs/guarantees.md#when-a-shard-waits), and the simulator lists it as exposed. Node 2 is still surveying at 20.0 s.
-The survivors lose power 5.01 s after the outage began, so the first check passed at once, while node 1 still led, and gave no waiver. The check after the power loss then rejects the same wait.
+The survivors lose power 5.01 s after the outage began, so the first check had passed by then, while node 1 still led, and gave no waiver. The check after the power loss then rejects the same wait.
 `known_issue_wait_when_zone_is_lost_before_returning_voter_is_ready` shows the wait. The first check should require a commit during the outage.

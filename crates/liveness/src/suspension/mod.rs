@@ -154,6 +154,8 @@ pub struct Suspensions {
     worker_count: usize,
     /// Oldest first. At most two per peer are not ending.
     links: Vec<Link>,
+    /// The peers whose links were suspended at the start, and that have had no contact since.
+    restored_peers: BTreeSet<NodeId>,
     heard_at: BTreeMap<NodeId, MonotonicTime>,
     drained_workers: BTreeSet<usize>,
     departure: Option<Departure>,
@@ -176,6 +178,7 @@ impl Suspensions {
             nonce,
             last_id: nonce,
             worker_count,
+            restored_peers: stored.local.iter().map(|suspension| suspension.key.peer_id).collect(),
             links: stored.local.into_iter().map(restore_link).collect(),
             heard_at: BTreeMap::new(),
             drained_workers: BTreeSet::new(),
@@ -212,6 +215,7 @@ impl Suspensions {
         self.departing_peers.remove(&peer_id);
         self.heard_at.insert(peer_id, now);
         self.waived_nodes.remove(&peer_id);
+        self.restored_peers.remove(&peer_id);
         for link in self.links.iter_mut().filter(|link| link.suspension.key.peer_id == peer_id) {
             link.start_revocation(now);
         }
@@ -313,7 +317,11 @@ impl Suspensions {
         for link in &mut self.links {
             let peer_id = link.suspension.key.peer_id;
             link.discard_candidates(|id| view.is_peer_down(now, id) || self.waived_nodes.contains(&id));
-            if view.find_peer(peer_id).is_none() {
+            // An unneeded peer may send no frame that would end the suspension. A start forgets the peer's need, so
+            // `is_unneeded` does not apply to `restored_peers`.
+            let is_retained =
+                self.restored_peers.contains(&peer_id) || self.departing_peers.contains_key(&peer_id);
+            if view.find_peer(peer_id).is_none_or(|peer| peer.is_unneeded && !is_retained) {
                 link.start_revocation(now);
             }
             let silence = self.heard_at.get(&peer_id).map_or(Duration::ZERO, |&time| now - time);
@@ -432,10 +440,9 @@ mod tests {
         }
     }
 
-    /// The peer sends no heartbeats, so nothing ends the suspension while its arbiters are still reachable.
+    /// The peer sends no heartbeats, so no contact ends the suspension while its arbiters are still reachable.
     #[test]
-    #[should_panic(expected = "the unneeded link stays suspended")]
-    fn known_issue_keep_suspension_of_link_that_is_no_longer_needed() {
+    fn end_suspension_of_link_that_is_no_longer_needed() {
         let mut suspensions = Suspensions::new(NodeId(2), 1, 1, StoredSuspensions::default());
         for (time_s, is_unneeded) in [(0, false), (2, false), (3, true), (8, true)] {
             let peers = vec![PeerView { node_id: NodeId(3), is_unneeded, ..PeerView::default() }];
