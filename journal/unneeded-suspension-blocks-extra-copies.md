@@ -16,3 +16,4 @@ The rules of revocation are unchanged, so no write can be lost.
 **What remains.** An arbiter can still fail during the retention of a restored suspension.
 
 **Test.** `end_suspension_of_link_that_is_no_longer_needed` was an expected failure. Seed 15011 passes at `9bf18dd` with the new rule applied to that one suspension, which keeps the earlier schedule.
+`keep_restored_suspension_of_unneeded_peer_until_contact` fails without the exception for restored suspensions, and if a contact does not end that exception.

@@ -453,6 +453,33 @@ mod tests {
         assert!(suspensions.links.iter().all(Link::is_ending), "the unneeded link stays suspended");
     }
 
+    /// The restarted node has forgotten whether the peer needs it. A contact ends that exception.
+    #[test]
+    fn keep_restored_suspension_of_unneeded_peer_until_contact() {
+        let (key, arbiter_id) = (SuspensionKey { node_id: NodeId(2), peer_id: NodeId(3), id: 1 }, NodeId(4));
+        let local = vec![Suspension { key, arbiters: vec![arbiter_id] }];
+        let stored = StoredSuspensions { local, ..StoredSuspensions::default() };
+        let mut suspensions = Suspensions::new(key.node_id, 1, 1, stored);
+        let get_time = |time_s| MonotonicTime::default() + Duration::from_secs(time_s);
+        let build_response = |verdict| ArbitrationMessage { key, nonce: 1, body: Body::Response(verdict) };
+        let update_phases = |suspensions: &mut Suspensions, time_s, is_unneeded| -> Vec<Phase> {
+            let peers = vec![PeerView { node_id: key.peer_id, is_unneeded, ..PeerView::default() }];
+            let view = LivenessView { peers, ..LivenessView::default() };
+            suspensions.update_links(get_time(time_s), &view, &ClusterMap::default(), VERSION_6);
+            suspensions.links.iter().map(|link| link.phase).collect()
+        };
+        assert_eq!(update_phases(&mut suspensions, 0, true), [Phase::Restored]);
+        suspensions.handle_message(get_time(1), arbiter_id, build_response(Verdict::Held));
+        for time_s in [1, 2] {
+            assert_eq!(update_phases(&mut suspensions, time_s, true), [Phase::Active], "time_s={time_s}");
+        }
+
+        suspensions.record_contact(get_time(3), key.peer_id, 1);
+        suspensions.handle_message(get_time(3), arbiter_id, build_response(Verdict::Revoked));
+        assert_eq!(update_phases(&mut suspensions, 5, false), [Phase::Probing]);
+        assert_eq!(update_phases(&mut suspensions, 6, true), []);
+    }
+
     #[test]
     fn keep_restored_suspension_until_the_map_could_have_gained_its_arbiter() {
         let key = SuspensionKey { node_id: NodeId(2), peer_id: NodeId(3), id: 1 };
