@@ -13,7 +13,7 @@ The rules of revocation are unchanged, so no write can be lost.
 
 **Cost.** If a silent peer is needed again within its retention, the link is suspended anew.
 
-**What remains.** An arbiter can still fail during the retention of a restored suspension.
+**What remains.** An arbiter can still fail during the 10 s of retention of a restored suspension (`known_issue_keep_suspension_of_link_whose_arbiter_fails_just_after_a_restart`).
 
 **Test.** `end_suspension_of_link_that_is_no_longer_needed` was an expected failure. Seed 15011 passes at `9bf18dd` with the new rule applied to that one suspension, which keeps the earlier schedule.
 `keep_restored_suspension_of_unneeded_peer_until_contact` fails without the exception for restored suspensions, and if a contact does not end that exception.

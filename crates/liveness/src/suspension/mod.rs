@@ -480,6 +480,46 @@ mod tests {
         assert_eq!(update_phases(&mut suspensions, 6, true), []);
     }
 
+    /// The restarted node retains its unneeded peer for 10 s, and needs it again from 12 s on. The only arbiter answers
+    /// until `arbiter_failure_time_s`.
+    fn assert_resumption_of_restored_link(arbiter_failure_time_s: u64) {
+        let (key, arbiter_id) = (SuspensionKey { node_id: NodeId(2), peer_id: NodeId(3), id: 1 }, NodeId(4));
+        let local = vec![Suspension { key, arbiters: vec![arbiter_id] }];
+        let stored = StoredSuspensions { local, ..StoredSuspensions::default() };
+        let mut suspensions = Suspensions::new(key.node_id, 1, 1, stored);
+        let mut arbiter = Arbiter::new(BTreeSet::from([key]), 1);
+        for time_s in 0..30 {
+            let now = MonotonicTime::default() + Duration::from_secs(time_s);
+            let peer = PeerView { node_id: key.peer_id, is_unneeded: time_s < 10, ..PeerView::default() };
+            let peers = Vec::from_iter((!(10..12).contains(&time_s)).then_some(peer));
+            if time_s >= 12 {
+                suspensions.record_contact(now, key.peer_id, 1);
+            }
+            let view = LivenessView { peers, ..LivenessView::default() };
+            suspensions.update_links(now, &view, &ClusterMap::default(), VERSION_6);
+            for (to, request) in suspensions.take_messages() {
+                if let Body::Request(action) = request.body
+                    && time_s < arbiter_failure_time_s
+                {
+                    let body = Body::Response(arbiter.handle_action(request.key, action));
+                    suspensions.handle_message(now, to, ArbitrationMessage { body, ..request });
+                }
+            }
+        }
+        assert!(suspensions.build_view().links.is_empty(), "the link waits for its arbiter");
+    }
+
+    #[test]
+    fn resume_restored_link_whose_arbiter_fails_after_the_retention() {
+        assert_resumption_of_restored_link(11);
+    }
+
+    #[test]
+    #[should_panic(expected = "the link waits for its arbiter")]
+    fn known_issue_keep_suspension_of_link_whose_arbiter_fails_just_after_a_restart() {
+        assert_resumption_of_restored_link(2);
+    }
+
     #[test]
     fn keep_restored_suspension_until_the_map_could_have_gained_its_arbiter() {
         let key = SuspensionKey { node_id: NodeId(2), peer_id: NodeId(3), id: 1 };
