@@ -1,6 +1,9 @@
 //! The zone outage that follows the random faults, and the waits that docs/guarantees.md allows in it.
 
-use zonemeta_protocol::{NodeId, ShardId};
+use std::collections::BTreeMap;
+
+use zonemeta_node::{ConnectionId, Input};
+use zonemeta_protocol::{NodeId, ReplicaInspection, Request, RequestBody, ShardId, ShardRequest};
 
 use crate::health::Replicas;
 use crate::process::StopKind;
@@ -12,6 +15,7 @@ use crate::world::{CheckResult, World, get_node_index};
 /// The guaranteed time from the loss of a zone until every shard accepts writes.
 const FAILOVER_TIMEOUT: Nanos = 10 * SECOND;
 const MAX_TRANSFER_TIME: Nanos = 200 * MILLISECOND;
+const PROBE_INTERVAL: Nanos = 100 * MILLISECOND;
 const MAX_MESSAGE_DELAY: Nanos = 4 * SECOND;
 /// Survivors may restart once the lost zone has been silent for this long.
 pub const RESTART_DELAY: Nanos = 5 * SECOND;
@@ -86,14 +90,75 @@ impl World {
         Ok(())
     }
 
-    /// Takes at least a second, within which earlier leases expire.
-    fn wait_for_service(&mut self, lost_zone: usize) -> WaitResult {
-        let start_time = self.get_time();
-        let is_available = |world: &World| world.invariants.available_at > start_time + SECOND;
-        if self.run_until(start_time + FAILOVER_TIMEOUT, is_available)? {
-            return Ok(Ok(()));
+    /// Waits until every shard has a serving leader at least a second later, and then until each has committed an entry
+    /// that no running replica has now. On a slow network, a leader can serve for longer on the support of a lost voter.
+    ///
+    /// Returns `None` if the first wait times out, and otherwise the shards without a commit at the same deadline.
+    fn wait_for_commits(&mut self) -> Result<Option<Vec<ShardId>>, String> {
+        let (start_time, deadline) = (self.get_time(), self.get_time() + FAILOVER_TIMEOUT);
+        let mut last_indexes = BTreeMap::from_iter(self.invariants.list_shard_ids().map(|id| (id, 0)));
+        for (.., replica) in self.list_worker_replicas() {
+            let entry = last_indexes.entry(replica.descriptor.id);
+            entry.and_modify(|index| *index = replica.last_entry.1.max(*index));
         }
-        Ok(Err(format!("no service without zone {lost_zone}: {}", self.describe_unhealthy_state())))
+        if !self.run_until(deadline, |world| world.invariants.available_at > start_time + SECOND)? {
+            return Ok(None);
+        }
+        loop {
+            let replicas = self.list_worker_replicas();
+            last_indexes.retain(|&id, &mut index| {
+                !replicas
+                    .iter()
+                    .any(|(.., replica)| replica.descriptor.id == id && replica.commit_index > index)
+            });
+            if last_indexes.is_empty() || self.get_time() >= deadline {
+                return Ok(Some(last_indexes.into_keys().collect()));
+            }
+            for (node, worker_index, replica) in replicas {
+                let shard_id = replica.descriptor.id;
+                if replica.is_serving
+                    && last_indexes.get(&shard_id).is_some_and(|&index| replica.last_entry.1 <= index)
+                {
+                    self.send_commit_probe(node, worker_index, shard_id);
+                }
+            }
+            self.run_until(deadline.min(self.get_time() + PROBE_INTERVAL), |_| false)?;
+        }
+    }
+
+    /// Returns the replicas of all running nodes, each with the indexes of its node and its worker.
+    fn list_worker_replicas(&self) -> Vec<(usize, usize, ReplicaInspection)> {
+        let mut replicas = Vec::new();
+        for node in 0..self.machines.len() {
+            for (worker_index, worker) in self.iter_workers(node).enumerate() {
+                replicas.extend(worker.inspect_replicas().map(|replica| (node, worker_index, replica)));
+            }
+        }
+        replicas
+    }
+
+    /// A verification appends an entry in any shard. It bypasses the clients, whose routes may be outdated.
+    fn send_commit_probe(&mut self, node: usize, worker_index: usize, shard_id: ShardId) {
+        let body = RequestBody::Shard(shard_id, ShardRequest::StartVerification);
+        let (connection, request) = (ConnectionId::LOCAL, Request { id: 0, timeout_ms: 1000, body });
+        let received_at = self.read_node_time(node).monotonic;
+        self.send_to_worker(
+            node,
+            worker_index,
+            Input::Request { connection, request, size_bytes: 16, received_at },
+        );
+    }
+
+    /// Like [`World::wait_for_commits`], but a timeout has a description, and the shards that served without a commit.
+    fn wait_for_service(&mut self, lost_zone: usize) -> Result<Result<(), (String, Vec<ShardId>)>, String> {
+        Ok(match self.wait_for_commits()? {
+            Some(shard_ids) if shard_ids.is_empty() => Ok(()),
+            shard_ids => {
+                let failure =
+                    format!("no service without zone {lost_zone}: {}", self.describe_unhealthy_state());
+                Err((failure, shard_ids.unwrap_or_default()))
+            }
+        })
     }
 
     /// If a node or its arbiter was absent at that arbiter's decommission, the link waits, also while every shard serves.
@@ -154,7 +219,7 @@ impl World {
 
     /// A shard may wait only in a listed case, and its status must name a node of `zone`.
     fn wait_for_service_or_waive(&mut self, zone: usize, exposed: &ExposedNodes) -> CheckResult {
-        let Err(failure) = self.wait_for_service(zone)? else { return Ok(()) };
+        let Err((failure, uncommitted_shards)) = self.wait_for_service(zone)? else { return Ok(()) };
         let is_in_zone = |&node_id: &NodeId| get_zone(get_node_index(node_id)) == zone;
         let mut leaderless_shards = Vec::new();
         for (shard_id, replicas) in self.list_replicas() {
@@ -169,14 +234,16 @@ impl World {
             let voter_count = replicas.iter().filter(|(id, status)| status.voters.contains(id)).count();
             let may_wait = self.waits.may_wait(exposed, shard_id, &nodes)
                 && (voter_count < 2 || statuses().any(|status| status.awaited_nodes.iter().any(is_in_zone)));
-            if !may_wait && !statuses().any(|status| status.is_serving) {
+            if !may_wait && uncommitted_shards.contains(&shard_id) {
+                return Err(format!("shard {shard_id} may not wait, and has committed nothing: {failure}"));
+            } else if !may_wait && !statuses().any(|status| status.is_serving) {
                 leaderless_shards.push(shard_id);
             }
         }
         self.wait_for_transfers(&leaderless_shards).map_err(|error| format!("{error}: {failure}"))?;
         self.activity.add_count("outages_with_waiver", 1);
         self.waive_zone(zone);
-        self.wait_for_service(zone)?
+        self.wait_for_service(zone)?.map_err(|(failure, _)| failure)
     }
 
     pub fn waive_zone(&mut self, zone: usize) {
@@ -198,6 +265,24 @@ mod tests {
         world.operator.handle_result(Err(zonemeta_protocol::Error::invalid_argument("injected".to_owned())));
         let result = world.wait_for_service_or_waive(2, &ExposedNodes::default());
         assert!(result.is_err_and(|error| error.contains("injected")));
+    }
+
+    #[test]
+    fn reject_service_without_a_commit() {
+        for has_quorum in [true, false] {
+            let mut world = start_cluster(Some(2));
+            let (start_time, shard_count) = (world.get_time(), world.invariants.list_shard_ids().count());
+            if !has_quorum {
+                let links =
+                    Vec::from_iter((0..world.machines.len()).flat_map(|node| world.list_peer_links(node)));
+                world.network.block_links(&links);
+                // As on a slow network, the leaders count as serving after the first second.
+                world.run_until(start_time + 2 * SECOND, |_| false).unwrap();
+                world.invariants.available_at = Nanos::MAX / 2;
+            }
+            let uncommitted_count = world.wait_for_commits().unwrap().unwrap().len();
+            assert_eq!(uncommitted_count, if has_quorum { 0 } else { shard_count });
+        }
     }
 
     #[test]
