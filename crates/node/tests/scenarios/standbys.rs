@@ -8,6 +8,7 @@ use zonemeta_protocol::{NodeId, Rejection};
 use crate::drain::is_drained;
 use crate::harness::*;
 use crate::moves::{start_move, wait_for_move};
+use crate::slow_networks::lose_heartbeats;
 
 pub struct Outage {
     pub cluster: Cluster,
@@ -417,4 +418,46 @@ fn refuse_standby_on_decommissioning_node_that_restarted_without_controller() {
         !list_standbys(&cluster).contains(&decommissioning),
         "a standby votes on the decommissioning node"
     );
+}
+
+/// Makes `node_id` lose heartbeats, and returns once it reports that. Its other messages still arrive.
+fn make_node_lossy(cluster: &mut Cluster, node_id: NodeId) {
+    lose_heartbeats(cluster, 0.2, move |header| header.has_endpoint(node_id));
+    cluster.wait_until("the node is lossy", |c| {
+        c[node_id].get_node().is_some_and(|node| node.liveness.get_view().is_lossy)
+    });
+    cluster.run_for(2 * SECOND);
+}
+
+/// Without standbys, each commit would need the lossy voter until the end of the move.
+#[test]
+fn keep_standbys_while_lossy_voter_moves_to_the_node_of_one() {
+    let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|_| ());
+    make_node_lossy(&mut cluster, follower);
+    let rule = cluster.network.hold_messages(SHARD, Kind::SnapshotOffer);
+    start_move(&mut cluster, SHARD, follower, standbys[1]);
+    let has_standbys = |c: &Cluster| c.find_replica(leader, SHARD).unwrap().standbys.len() == 2;
+    cluster.assert_throughout(5 * SECOND, "the standbys stay", has_standbys);
+    cluster.network.remove_rule(rule);
+    wait_for_move(&mut cluster, SHARD, follower, standbys[1]);
+    wait_for_standbys(&mut cluster, Vec::new());
+    assert_writable_within(&mut cluster, SECOND, 2);
+}
+
+/// Without standbys, each commit would need the lossy voter.
+#[test]
+fn keep_standbys_while_returned_voter_is_lossy_and_another_is_down() {
+    let Outage { mut cluster, leader, follower, absent, .. } = start_with_standbys(|_| ());
+    let rule = cluster.network.hold_packets(move |header| {
+        header.to == absent && [Kind::Append, Kind::SnapshotOffer].contains(&header.kind)
+    });
+    cluster[absent].power_on();
+    make_node_lossy(&mut cluster, absent);
+    cluster[follower].power_off();
+    cluster.run_for(2 * SECOND);
+    cluster.network.remove_rule(rule);
+    let has_standbys = |c: &Cluster| c.find_replica(leader, SHARD).unwrap().standbys.len() == 2;
+    cluster.assert_throughout(5 * SECOND, "the standbys stay", has_standbys);
+    cluster.network.remove_all_rules();
+    assert_recovery_without_standbys(&mut cluster);
 }

@@ -181,12 +181,33 @@ impl Replica {
     }
 
     /// Whether the standby on the learner's node can leave before the promotion. It cannot if the learner is to be
-    /// the second live voter.
+    /// the second voter that is live and loses no packets.
     pub(super) fn must_standbys_leave_first(&self, context: &ReplicaContext, learner: &Member) -> bool {
         self.find_standby_nodes().is_some_and(|nodes| nodes.contains(&learner.id.get_node_id()))
-            && self.header.membership.find_voter_majority_value(|voter| {
-                voter.id == self.header.replica_id || Self::find_live_member(context, voter).is_some()
-            })
+            && self
+                .header
+                .membership
+                .find_voter_majority_value(|voter| self.is_voter_loss_free(context, voter))
+    }
+
+    /// Returns false for a voter that is down.
+    fn is_voter_loss_free(&self, context: &ReplicaContext, voter: &Member) -> bool {
+        match voter.id == self.header.replica_id {
+            true => !context.view.is_lossy,
+            false => Self::find_live_member(context, voter).is_some_and(|peer| !peer.is_lossy),
+        }
+    }
+
+    /// A lossy voter can be current at one instant, and commit nothing afterwards. While every quorum of voters needs it,
+    /// the standbys therefore keep their votes, unless one of them is lost.
+    fn can_standbys_leave(&self, context: &ReplicaContext) -> bool {
+        let membership = &self.header.membership;
+        let is_current = |voter: &Member| self.is_voter_current(context, voter);
+        membership
+            .find_voter_majority_value(|voter| is_current(voter) && self.is_voter_loss_free(context, voter))
+            || membership.iter_voters().all(is_current)
+            || self.is_voter_majority_current(context)
+                && membership.standbys.iter().any(|standby| self.is_standby_lost(context, standby))
     }
 
     fn is_standby_lost(&self, context: &ReplicaContext, standby: &Member) -> bool {
@@ -194,7 +215,6 @@ impl Replica {
         // A lossy leader takes healthy standbys for down, and only they let the other voter commit without it.
         self.measure_downtime(context, standby) >= delay && !context.view.is_lossy
             || Self::find_replacement_disk(context, standby).is_some()
-            || self.is_voter_node(standby.id.get_node_id())
     }
 
     /// Both standbys leave to replace one. Every change of standbys thereby commits an entry on two voters, and a
@@ -212,14 +232,16 @@ impl Replica {
         };
         let are_useful =
             !membership.find_member(absent).is_some_and(|voter| self.is_voter_current(context, voter))
-                && !membership.standbys.iter().any(|standby| self.is_standby_lost(context, standby));
+                && !membership.standbys.iter().any(|standby| {
+                    self.is_standby_lost(context, standby) || self.is_voter_node(standby.id.get_node_id())
+                });
         let next_phase = match phase {
             StandbyPhase::Preparing if are_useful && self.list_refusing_nodes().is_empty() => {
                 self.are_standbys_idle(context).then_some(StandbyPhase::Joining)
             }
             StandbyPhase::Joining => Some(StandbyPhase::Voting),
             StandbyPhase::Voting => {
-                (!are_useful && self.is_voter_majority_current(context)).then_some(StandbyPhase::Leaving)
+                (!are_useful && self.can_standbys_leave(context)).then_some(StandbyPhase::Leaving)
             }
             StandbyPhase::Leaving => Some(StandbyPhase::Retired),
             StandbyPhase::Preparing | StandbyPhase::Retired => return Some(MembershipChange::RemoveStandbys),
