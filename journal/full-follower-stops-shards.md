@@ -25,7 +25,7 @@ The leader alone decides whether a commit needs the voter, so the two cannot dis
 
 **Result.** In one run each, no write was refused from the eighth second on, against all from the fourth. With more space the node caught up, and `admin verify` passed.
 
-**Cost.** While the disk stays full, all shards of the node fall to two current copies, and the planner replaces none. If another voter then fails, the shard refuses writes. At first, a new
+**Cost.** While the disk stays full, all shards of the node fall to two current copies, unless [the planner moves them](full-voter-is-not-replaced.md). If another voter then fails, the shard refuses writes. At first, a new
 leader could also [fail to serve reads](blocked-voter-gets-no-tail.md). Acknowledgements of garbage no longer reach a node that has no space for entries. Writes are still refused while a catch-up passes between the two levels, and before `admin upgrade`
 (`known_issue_refuse_puts_while_abandoned_data_fills_a_disk_before_the_upgrade`), because a node of 0.2.0 neither decodes the new values nor drops entries.
 

@@ -25,3 +25,7 @@ def test_proxies_keep_serving_on_a_congested_network(tmp_path):
 
 def test_accept_puts_during_row_repair_on_half_full_disk():
     check_script("storage/row_repair_fills_disk")
+
+
+def test_accept_puts_after_zone_loss_beside_node_that_had_no_space_for_its_repair():
+    check_script("storage/zone_loss_beside_full_voter")

@@ -10,6 +10,7 @@ use zonemeta_storage::FileSystem;
 use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
+use crate::moves::move_to_new_node;
 use crate::readiness::count_disk_directories;
 
 const DISK_BYTES: usize = 32 << 20;
@@ -182,6 +183,35 @@ fn refuse_writes_by_the_disk_of_a_blocked_voter_that_the_quorum_needs() {
     cluster[other].power_on();
     cluster[small].disk.fs.set_capacity(1 << 40);
     cluster.assert_recovery();
+}
+
+/// The move's own entries need the blocked voter.
+#[test]
+fn accept_writes_once_a_blocked_voter_has_moved_during_an_outage() {
+    let (mut cluster, small) = start_catch_up_that_exceeds_the_free_space();
+    let leader = cluster.wait_for_leader(SHARD);
+    cluster[leader].power_off();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(call_delete(&mut cluster, SHARD), Err(Rejection::InsufficientStorage));
+    move_to_new_node(&mut cluster, SHARD, small);
+    cluster.run_for(SECOND);
+    assert_eq!(call_delete(&mut cluster, SHARD), Ok(()));
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(2));
+}
+
+/// A commit must span two zones, and one of the two that remain has no space.
+#[test]
+#[should_panic(expected = "the shard refuses writes")]
+fn known_issue_refuse_writes_when_a_zone_is_lost_and_another_has_no_space() {
+    let (mut cluster, _) = start_catch_up_that_exceeds_the_free_space();
+    let leader = cluster.wait_for_leader(SHARD);
+    cluster[leader].power_off();
+    cluster.run_for(10 * SECOND);
+    assert_ne!(
+        call_delete(&mut cluster, SHARD),
+        Err(Rejection::InsufficientStorage),
+        "the shard refuses writes"
+    );
 }
 
 /// The replica was promoted before its disk became full.

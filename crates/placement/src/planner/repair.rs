@@ -1,4 +1,4 @@
-//! Moves replicas off nodes that are lost or being decommissioned, and cancels moves that cannot finish.
+//! Moves replicas off nodes that are lost, full or being decommissioned, and cancels moves that cannot finish.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -31,6 +31,14 @@ pub fn is_target_lost(target: &Node) -> bool {
 
 pub fn is_low_on_space(node: &Node) -> bool {
     node.state.disk.is_some_and(crate::DiskSpace::is_low)
+}
+
+/// Whether `node` has no space for puts while a voter of `shard` is behind or down. Either its own voter cannot catch up,
+/// or the quorum needs its disk, so that the shard refuses writes. No balancing move need be possible in that state.
+fn is_voter_out_of_space(shard: &Shard, node: &Node) -> bool {
+    node.is_available()
+        && node.state.disk.is_some_and(|disk| disk.available_bytes == 0)
+        && shard.load.is_some_and(|load| !load.are_voters_caught_up)
 }
 
 pub fn cancel_moves(cluster: &Cluster, plan: &mut Plan) {
@@ -134,7 +142,10 @@ pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan)
         !cluster.nodes[node].is_drained()
             && cluster.nodes[node].is_down_for(cluster.settings.zone_repair_delay)
     };
-    let must_move = |shard, node: usize| cluster.nodes[node].is_leaving && !has_single_voter(shard);
+    let must_move = |shard, node: usize| {
+        let node = &cluster.nodes[node];
+        (node.is_leaving || is_voter_out_of_space(shard, node)) && !has_single_voter(shard)
+    };
     // By live copies, then with lost voters before those that are being decommissioned.
     let mut repairs: Vec<(usize, bool, usize, usize)> = Vec::new();
     for (shard_index, shard) in cluster.shards.iter().enumerate() {
@@ -169,8 +180,11 @@ pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan)
             && let Some(target) = choose_target(cluster, replicas, shard, source)
             && plan.can_receive(target)
         {
-            let is_lost = node.state.mode != NodeMode::Decommissioning;
-            let reason = if is_lost { ChangeReason::NodeDown } else { ChangeReason::Decommission };
+            let reason = match node.state.mode {
+                NodeMode::Decommissioning => ChangeReason::Decommission,
+                _ if node.is_leaving => ChangeReason::NodeDown,
+                _ => ChangeReason::DiskBalance,
+            };
             replicas.start_move(Move { shard_index, source, target }, reason, plan);
         }
     }

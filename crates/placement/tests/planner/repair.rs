@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zonemeta_placement::NodeHealth;
+use zonemeta_placement::{DiskSpace, NodeHealth, plan_changes};
 use zonemeta_protocol::*;
 
 use crate::model::Model;
@@ -275,5 +275,39 @@ fn cancel_no_copy_for_a_rebuild_while_repair_is_paused() {
         model.stop_nodes(&zone[..1]);
         model.run_rounds(200);
         assert_eq!(list_copies(&model), expected, "max_copy_rounds={max_copy_rounds}");
+    }
+}
+
+/// Returns six nodes, of which the first has no space for puts, in a state in which nothing is rebalanced.
+fn build_model_with_full_node() -> Model {
+    let mut model = Model::new([2; 3], 16, 0);
+    model.shards.iter_mut().for_each(|shard| shard.size_bytes = 1 << 30);
+    model.input.is_warming_up = true;
+    model.get_node(NodeId(1)).disk = Some(DiskSpace { total_bytes: 64 << 30, available_bytes: 0 });
+    model
+}
+
+#[test]
+fn move_voters_off_a_full_node_only_while_their_shards_are_behind() {
+    let mut model = build_model_with_full_node();
+    assert_eq!(model.run_rounds(30), 0);
+    model.measure_loads();
+    let shard_id = model.iter_replicas(NodeId(1)).last().unwrap().id;
+    model.input.loads.get_mut(&shard_id).unwrap().are_voters_caught_up = false;
+    let [change] = plan_changes(&model.input).try_into().unwrap();
+    let replica_move = ReplicaMove { from: NodeId(1), to: NodeId(2) };
+    assert_eq!(change.action, PlannedAction::Change(ShardChange::StartMove(replica_move)));
+    assert_eq!((change.shard_id, change.reason), (shard_id, ChangeReason::DiskBalance));
+}
+
+#[test]
+fn move_voters_off_a_full_node_during_a_zone_outage_while_its_zone_has_space() {
+    for (target_gib, expected_empty) in [(200, true), (70, false)] {
+        let mut model = build_model_with_full_node();
+        model.disk_bytes.insert(NodeId(2), target_gib << 30);
+        model.stop_nodes(&model.list_zone(2));
+        model.run_until_still(60);
+        assert_eq!(model.iter_replicas(NodeId(1)).count() == 0, expected_empty, "target_gib={target_gib}");
+        assert!(model.get_node(NodeId(2)).disk.unwrap().available_bytes >= (target_gib << 30) / 10);
     }
 }
