@@ -8,8 +8,12 @@ writable. When a standby's node failed too, the shard had no leader. Its status 
 **Cause.** The target had not been a peer of the absent voter, and takes 2 s without a frame to count it as down. It restarted before it had suspended that link. Its survey then cannot rule out that the two committed a write that its disk has lost.
 This is the first of the [necessary waits](necessary-waits.md), at a time when the outage is otherwise long established.
 
-**Not attempted.** Delaying the promotion until the target has suspended its link to the absent voter would close this window. It needs a new message from the learner, and prolongs the time with one current copy, without bound if the
-suspension's arbiters are unavailable.
+**Failed attempts.**
+
+| Attempt | Result |
+|---|---|
+| While a voter is down, promote a learner only 5 s after its addition, by when it has suspended the link. This was implemented | The wait ends. But the shard needs its leader and both standbys for those 5 s. A standby that failed 3 s after the move began left it without a leader (`lose_standby_just_after_the_copy_of_a_rebuild`). That takes one further fault, where the wait needs a restart and a failure, and no waiver helps. A message from the learner would shorten the delay only to the 3 s that the suspension needs here |
+| Let the survey skip the absent voter if the other voter and both standbys answer. This was only analyzed | Unsafe. The absent voter can have a pre-vote of the target and a standby, and then the target's vote. The target is rolled back, and votes for the other voter in the same term. The delayed request then reaches the standby, and that term has two leaders. At the survey, all reachable disks are as in the harmless case |
 
 **Workaround.** Start the named node, or run `admin waive`.
 

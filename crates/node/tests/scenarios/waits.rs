@@ -99,6 +99,19 @@ fn restart_rebuilt_voter_once_it_counts_the_absent_one_as_down() {
     restart_rebuilt_voter_beside_data_cut(5 * SECOND);
 }
 
+/// The promotion must not wait 5 s for the target's suspension of its link to the absent voter.
+#[test]
+fn lose_standby_just_after_the_copy_of_a_rebuild() {
+    let Outage { mut cluster, follower, standbys, .. } = start_with_standbys(|_| ());
+    let target = cluster.add_node(follower);
+    cluster[follower].power_off();
+    cluster.run_for(10 * SECOND);
+    start_move(&mut cluster, SHARD, follower, target);
+    cluster.run_for(3 * SECOND);
+    cluster[standbys[1]].power_off();
+    assert_no_wait(&mut cluster);
+}
+
 #[test]
 #[should_panic(expected = "the shard waited for its named nodes")]
 fn known_issue_wait_when_zone_is_lost_just_after_voter_stopped() {
