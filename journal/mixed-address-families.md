@@ -14,16 +14,15 @@ address family that it listens on. With `listen_address` edited to `[::]`, the s
 
 ## Fix
 
-`admin init` and `admin add-node` refuse a host if another node has an IP address of the other family. `localhost` counts as IPv4.
+Each peer has its own sending socket, and no receiver reads the source address. For a peer in the other family, that socket is now bound to the wildcard of
+that family. A host without a route to the peer's address logs a warning.
 
-Generating `[::]` instead would expose a node on interfaces that the operator did not name, and `add-node` cannot change the
-existing nodes.
+An earlier fix made `admin init` and `admin add-node` refuse mixed addresses. It missed DNS names and edited configurations, and was removed.
 
 ## Cost
 
-`add-node` cannot see the other nodes' `listen_address`, so it also refuses an IP address for a mixed cluster whose configurations were edited to `[::]`.
-A DNS name is accepted. Names are not resolved, so one that has only addresses of the other family still shows only in the logs.
+One route lookup every 2 s for each such peer. A node of 0.2.0 still sends only within its family. A name with addresses of both families must listen on both, as generated configurations do.
 
 ## Test
 
-`refuse_hosts_with_different_address_families`.
+`form_cluster_from_ipv4_and_ipv6_addresses`.

@@ -13,8 +13,6 @@ then replaced the intact file, so no node knew the address of a voter of the con
 
 **Rejected.** Repeating the start, as for the log: one bad sector in a cache would keep a node down during a zone's outage.
 
-**Limit.** If the files of all running nodes are corrupt for good, which exceeds the assumption of one damaged disk, such a cluster still does not form
-(`known_issue_find_no_peers_when_every_map_file_is_corrupt`). Adding the `[[nodes]]` of the configuration to the bootstrap's map was considered, and not built.
-No delta removes a listed node that was never registered, and an empty restart of a shard needs an answer from every node of the registry.
+**Related.** The files can also be [corrupt for good](corrupt-maps-lose-peers.md).
 
 **Test.** `keep_and_use_stored_registry_that_a_start_could_not_read`.

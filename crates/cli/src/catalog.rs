@@ -41,11 +41,30 @@ pub async fn list_buckets(client: &Client, options: Options) -> Result<Vec<(Stri
     }
 }
 
-/// Sends [`BucketState::Open`] of `attempt` to every shard of the bucket. A failure in one stripe stops no other.
-pub async fn open_bucket(client: &Client, layout: BucketLayout, attempt: u64) -> Result<()> {
+/// Returns every entry, also those without a current bucket. One that changes meanwhile has its latest version last.
+pub async fn list_entries(client: &Client, options: Options) -> Result<Vec<CatalogEntry>> {
+    let mut entries: Vec<CatalogEntry> = Vec::new();
+    loop {
+        let after_version = entries.last().map_or(0, |entry| entry.version);
+        match call_controller(client, options, ControlRequest::ListChanges { after_version }).await? {
+            ControlResponse::Entries(page) if page.is_empty() => return Ok(entries),
+            ControlResponse::Entries(page) => entries.extend(page),
+            _ => bail!("the controller sent a malformed reply to ListChanges"),
+        }
+    }
+}
+
+/// Sends [`BucketState::Open`] of `attempt` to every shard of the bucket, and returns the attempt and the state that each
+/// then has. A failure in one stripe stops no other.
+pub async fn open_bucket(
+    client: &Client,
+    layout: BucketLayout,
+    attempt: u64,
+) -> Result<Vec<(u64, BucketState)>> {
     let calls =
         stream::iter(layout.iter_stripe_ranges()).map(|range| open_stripe(client, layout, attempt, range));
-    calls.buffer_unordered(CONCURRENT_STRIPE_COUNT).collect::<Vec<_>>().await.into_iter().collect()
+    let results: Vec<_> = calls.buffer_unordered(CONCURRENT_STRIPE_COUNT).collect().await;
+    Ok(results.into_iter().collect::<Result<Vec<_>>>()?.concat())
 }
 
 async fn open_stripe(
@@ -53,24 +72,26 @@ async fn open_stripe(
     layout: BucketLayout,
     attempt: u64,
     mut range: PositionRange,
-) -> Result<()> {
+) -> Result<Vec<(u64, BucketState)>> {
+    let mut statuses = Vec::new();
     while range.start < range.end {
         let (position, state) = (range.start, BucketState::Open);
         let request = Box::new(ShardRequest::SetBucketState { position, layout, attempt, state });
         // The client routes a request that has a position by that, and ignores its shard ID.
         let operation = Operation::CallShard { shard_id: ShardId::CONTROLLER, request };
         if let Output::Reply(reply) = client.execute(operation, Options::default()).await?
-            && let Reply::BucketState { shard_end, .. } = *reply
+            && let Reply::BucketState { attempt, state, shard_end, .. } = *reply
         {
+            statuses.push((attempt, state));
             range.start = shard_end;
         } else {
             bail!("a shard sent a malformed reply to SetBucketState");
         }
     }
-    Ok(())
+    Ok(statuses)
 }
 
-async fn call_controller(
+pub async fn call_controller(
     client: &Client,
     options: Options,
     request: ControlRequest,

@@ -84,7 +84,14 @@ pub(crate) struct Connection {
 
 /// Whether `body` is sent at any cluster version, although a node of 0.2.0 would close the connection.
 fn requires_version_6(body: &RequestBody) -> bool {
-    matches!(body, RequestBody::GetOutageId { .. } | RequestBody::WaiveOutage { .. })
+    matches!(
+        body,
+        RequestBody::GetOutageId { .. }
+            | RequestBody::WaiveOutage { .. }
+            | RequestBody::GetClusterVersion
+            | RequestBody::RecoverReplicaWithDeletions(..)
+            | RequestBody::AnnounceNodes(_)
+    )
 }
 
 /// Whether `body` inspects or changes the node that receives it. No reply names its sender.
@@ -94,7 +101,10 @@ fn is_node_specific(body: &RequestBody) -> bool {
         RequestBody::GetReplicas { .. }
             | RequestBody::InspectReplica { .. }
             | RequestBody::RecoverReplica(_)
+            | RequestBody::RecoverReplicaWithDeletions(..)
             | RequestBody::RecoverOldRows(_)
+            | RequestBody::GetClusterVersion
+            | RequestBody::AnnounceNodes(_)
             | RequestBody::WaiveNode { .. }
             | RequestBody::GetOutageId { .. }
             | RequestBody::WaiveOutage { .. }

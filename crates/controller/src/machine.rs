@@ -308,6 +308,11 @@ impl ControlMachine {
                     ),
                 )
             }
+            ControlRequest::AbortLostDeletions { name, bucket_id, last_attempt, lost_attempt } => {
+                // From version 6 on, the reconciliation voids lost attempts, and later ones have an era.
+                validate_range("lost_attempt", *lost_attempt, 0, u64::from(u32::MAX / 2))?;
+                (name, catalog.abort_lost_deletions(name, *bucket_id, *last_attempt, *lost_attempt))
+            }
             ControlRequest::FinishDeletion { name, bucket_id, attempt } => {
                 (name, catalog.finish_deletion(name, *bucket_id, *attempt))
             }

@@ -97,7 +97,9 @@ impl WorkerAssignment {
             RequestBody::Shard(shard_id, _)
             | RequestBody::Relay(shard_id, _)
             | RequestBody::InspectReplica { shard_id } => self.find_shard_worker(*shard_id),
-            RequestBody::RecoverReplica(order) => self.find_shard_worker(order.shard_id),
+            RequestBody::RecoverReplica(order) | RequestBody::RecoverReplicaWithDeletions(order, _) => {
+                self.find_shard_worker(order.shard_id)
+            }
             RequestBody::RecoverOldRows(order) => self.find_shard_worker(order.descriptor.id),
             RequestBody::GetReplicas { worker_index } => *worker_index as usize % self.worker_count,
             RequestBody::Execute(_)
@@ -109,6 +111,8 @@ impl WorkerAssignment {
             | RequestBody::WaiveNode { .. }
             | RequestBody::GetOutageId { .. }
             | RequestBody::WaiveOutage { .. }
+            | RequestBody::GetClusterVersion
+            | RequestBody::AnnounceNodes(_)
             | RequestBody::GetCachedBucket { .. } => 0,
         }
     }

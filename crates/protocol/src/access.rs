@@ -72,9 +72,13 @@ impl RequestBody {
             | RequestBody::GetCachedBucket { .. }
             | RequestBody::ListCachedBuckets { .. }
             | RequestBody::GetReplicas { .. } => Access::Read,
-            RequestBody::InspectReplica { .. } | RequestBody::GetOutageId { .. } => Access::Inspect,
+            RequestBody::InspectReplica { .. }
+            | RequestBody::GetOutageId { .. }
+            | RequestBody::GetClusterVersion => Access::Inspect,
             RequestBody::RecoverReplica(_)
+            | RequestBody::RecoverReplicaWithDeletions(..)
             | RequestBody::RecoverOldRows(_)
+            | RequestBody::AnnounceNodes(_)
             | RequestBody::WaiveNode { .. }
             | RequestBody::WaiveOutage { .. } => Access::Administer,
             RequestBody::ExchangeRegistry(_) => Access::Coordinate,
@@ -124,6 +128,7 @@ impl ControlRequest {
             | ControlRequest::BeginDeletion { .. }
             | ControlRequest::DecideDeletion { .. }
             | ControlRequest::FinishDeletion { .. }
+            | ControlRequest::AbortLostDeletions { .. }
             | ControlRequest::PurgeBucket { .. } => Access::Administer,
             ControlRequest::Placement(request) => match **request {
                 PlacementRequest::GetStatus { change: None }

@@ -191,6 +191,10 @@ pub enum ControlRequest {
     /// Returns `Done`. The node has memory for `max_name_count` bucket names. It repeats this with each measurement
     /// while its catalog has half as many. Requires [`crate::VERSION_6`].
     ReportCatalogLimit { node_id: crate::NodeId, max_name_count: u64 },
+    /// Returns `Entry`. Marks the attempts up to `lost_attempt`, which a recovery of the controller has lost, as aborted.
+    /// Has no effect unless `last_attempt` is the latest attempt of `bucket_id` and is finished. Every node must support
+    /// [`crate::VERSION_6`].
+    AbortLostDeletions { name: String, bucket_id: BucketId, last_attempt: u64, lost_attempt: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, NodeId, Position, ShardDescriptor, ShardId};
+use crate::{BucketLayout, BucketState, DiskId, NodeId, Position, ShardDescriptor, ShardId};
 
 /// The *era* is the part of a generation, a term or a replica number above these bits. Each recovery raises it.
 pub const ERA_SHIFT: u32 = 32;
@@ -91,7 +91,12 @@ pub struct OldRowsOrder {
     pub other_voters: Option<Vec<(NodeId, Option<DiskId>)>>,
     /// Starts the shard without rows. A node refuses that if it has any in the shard's range.
     pub is_empty: bool,
+    pub deletions: Vec<BucketDeletion>,
 }
+
+/// A deletion attempt, and the state that the catalog requires of the bucket's shards. Below cluster version 6, no
+/// reconciliation restores a fence or a tombstone that the survivor lacks, so its order carries them.
+pub type BucketDeletion = (BucketLayout, u64, BucketState);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MissedSplit {

@@ -79,6 +79,13 @@ pub enum RequestBody {
         node_id: NodeId,
         outage_id: u64,
     },
+    /// Returns `ClusterVersion`. Since version 6.
+    GetClusterVersion,
+    /// Like `RecoverReplica`. The shard has these states before it serves. Since version 6.
+    RecoverReplicaWithDeletions(Box<RecoveryOrder>, Vec<crate::BucketDeletion>),
+    /// Returns `Map`: the receiver's registry, which gets these nodes shortly afterwards. Refused while the receiver
+    /// reaches the controller. Since version 6.
+    AnnounceNodes(Vec<crate::NodeInfo>),
 }
 
 /// The most positions in a [`RequestBody::GetShards`].
@@ -185,6 +192,8 @@ pub enum Reply {
     Executed(Box<Result<crate::Output, crate::Error>>),
     /// Changes when the receiver hears from the requested node, or restarts. Since version 6.
     OutageId(u64),
+    /// Since version 6.
+    ClusterVersion(u32),
 }
 
 /// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not

@@ -298,7 +298,6 @@ fn build_config(
     has_tls: bool,
 ) -> anyhow::Result<NodeConfig> {
     validate_host(&host.host)?;
-    validate_address_family(host, nodes)?;
     let TlsFiles { ca, certificate, key } = TlsFiles::from_directory(Path::new(""));
     let listen_host = get_listen_host(&host.host);
     let config = NodeConfig {
@@ -317,32 +316,6 @@ fn validate_host(host: &str) -> anyhow::Result<()> {
     let is_valid = split_address("host", &format_address(host, 1)).is_ok();
     ensure!(is_valid, "host is {host:?}; expected a DNS name or an IP address");
     Ok(())
-}
-
-/// A node sends heartbeats only within the address family that it listens on.
-fn validate_address_family(host: &HostSpec, nodes: &[NodeInfo]) -> anyhow::Result<()> {
-    let address = host.format_address();
-    for peer in nodes {
-        if let Some((family, peer_family)) =
-            get_address_family(&address).zip(get_address_family(&peer.address))
-        {
-            ensure!(
-                family == peer_family,
-                "{address:?} uses {family} and {:?} uses {peer_family}, so they cannot exchange heartbeats; \
-                 expected one address family, or DNS names",
-                peer.address
-            );
-        }
-    }
-    Ok(())
-}
-
-/// Returns `None` for a name that listens on both families. A listener on `localhost` prefers IPv4.
-fn get_address_family(address: &str) -> Option<&'static str> {
-    match split_address("address", address).ok()?.0 {
-        "localhost" => Some("IPv4"),
-        host => Some(if host.parse::<IpAddr>().ok()?.is_ipv4() { "IPv4" } else { "IPv6" }),
-    }
 }
 
 /// A host often resolves its own name to a loopback address, so a named host listens on every interface, with

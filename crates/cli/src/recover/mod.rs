@@ -1,19 +1,22 @@
 //! `zonemeta admin recover`: gives a shard that has lost its quorum for good a new one.
 
+mod announcement;
 mod fences;
 mod report;
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, future, stream};
+use tokio::sync::OnceCell;
 use zonemeta_client::Options;
 use zonemeta_client::recovery::{
-    RecoveryDecision, RecoveryPlanner, build_reconciliation_probe, fetch_whole_map, send_waiver,
+    RecoveryDecision, RecoveryPlan, RecoveryPlanner, build_reconciliation_probe, fetch_whole_map, send_waiver,
 };
 use zonemeta_protocol::{
-    Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, Operation, Output, Position, Reply, RequestBody,
-    ShardDescriptor, ShardId, VERSION_6,
+    BucketDeletion, Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, Operation, Output, Position, Reply,
+    RequestBody, ShardDescriptor, ShardId, VERSION_6,
 };
 
 use self::report::{Outcome, ShardReport};
@@ -45,19 +48,30 @@ pub struct RecoverArguments {
     /// Recover, although acknowledged writes may be lost. The lost nodes must be stopped or wiped
     #[arg(long, group = "mode")]
     accept_data_loss: bool,
+    /// Recover nothing, but make the running nodes admit a node that was added while they were down. Repeatable
+    #[arg(long, value_name = "NODE_TOML", group = "mode", conflicts_with = "shard")]
+    announce_node: Vec<PathBuf>,
 }
 
+/// The catalog's deletions, which are read at most once.
+type DeletionCache = OnceCell<Result<Vec<BucketDeletion>, Error>>;
+
 pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> Result<()> {
+    if !arguments.announce_node.is_empty() {
+        return announcement::announce_nodes(session, &arguments.announce_node).await;
+    }
+    let (decisions, recovered_shards, has_catalog) =
+        plan_shards(session, arguments.shard.map(ShardId)).await?;
+    let deletions = DeletionCache::new_with((!has_catalog).then(|| Ok(Vec::new())));
     let finish_shard = async |(shard_id, decision): (_, Result<_, String>)| {
         let outcome = match decision {
-            Ok(decision) => execute_decision(session, decision, arguments.dry_run)
+            Ok(decision) => execute_decision(session, decision, &deletions, arguments.dry_run)
                 .await
                 .map_err(|error| error.to_string()),
             Err(error) => Err(error),
         };
         ShardReport::new(shard_id, outcome.unwrap_or_else(|error| Outcome::Failed { error }))
     };
-    let (decisions, recovered_shards) = plan_shards(session, arguments.shard.map(ShardId)).await?;
     let has_earlier_recovery = !recovered_shards.is_empty();
     let mut reports: Vec<_> =
         stream::iter(decisions).map(finish_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
@@ -96,7 +110,10 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
     {
         print_notice(UPGRADE_NOTICE);
         if !arguments.dry_run {
-            let removal = tokio::time::timeout(timeout, fences::remove_stale_fences(&session.client));
+            let removal = tokio::time::timeout(timeout, async {
+                let (_, controller_era) = fetch_eras(session).await?;
+                fences::remove_stale_fences(&session.client, controller_era > 0).await
+            });
             if let Err(error) = removal.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 print_notice(format_args!(
                     "Buckets whose deletion once failed may refuse writes ({error:#}). Repeat the command without \
@@ -155,10 +172,11 @@ pub async fn fetch_eras(session: &Session) -> Result<(u64, u64)> {
 }
 
 /// Plans `shard_id`, or else every shard without a leader. Without `shard_id`, also lists the shards of earlier recoveries.
+/// The flag is false if no replica of the controller survives.
 async fn plan_shards(
     session: &Session,
     shard_id: Option<ShardId>,
-) -> Result<(Vec<ShardDecision>, Vec<(ShardId, Position)>)> {
+) -> Result<(Vec<ShardDecision>, Vec<(ShardId, Position)>, bool)> {
     // The status also opens the connections, a few at a time.
     let node_ids = session.client.get_status().await?.nodes.iter().map(|node| node.id).collect();
     let call_node = async |node_id, body| call_node(session, node_id, body).await;
@@ -172,12 +190,15 @@ async fn plan_shards(
     };
     let decisions =
         stream::iter(shard_ids).map(plan_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
-    Ok((decisions, if is_named { Vec::new() } else { planner.list_recovered_shards() }))
+    let has_catalog =
+        !matches!(planner.plan_shard(ShardId::CONTROLLER).await, Ok(RecoveryDecision::NoSurvivor));
+    Ok((decisions, if is_named { Vec::new() } else { planner.list_recovered_shards() }, has_catalog))
 }
 
 async fn execute_decision(
     session: &Session,
     decision: RecoveryDecision,
+    deletions: &DeletionCache,
     is_dry_run: bool,
 ) -> Result<Outcome, Error> {
     let plan = match decision {
@@ -190,12 +211,41 @@ async fn execute_decision(
         return Ok(Outcome::Planned(summary));
     }
     let call_node = async |node_id, body| call_node(session, node_id, body).await;
+    let deletions = fetch_deletions(session, &plan, deletions).await?;
     for (voter_id, lost_id) in plan.list_waivers() {
         send_waiver(&call_node, voter_id, lost_id).await?;
     }
-    call_node(plan.survivor, plan.build_order_request()).await?;
+    call_node(plan.survivor, plan.build_order_request(deletions)).await?;
     let is_serving = wait_for_service(session, plan.survivor, plan.order.shard_id).await;
     Ok(if is_serving { Outcome::Reconciling(summary) } else { Outcome::Copying(summary) })
+}
+
+/// Returns the deletions for the order of `plan`. This waits for the controller, whose recovery starts first.
+async fn fetch_deletions(
+    session: &Session,
+    plan: &RecoveryPlan,
+    cache: &DeletionCache,
+) -> Result<Vec<BucketDeletion>, Error> {
+    if plan.order.shard_id == ShardId::CONTROLLER {
+        return Ok(Vec::new());
+    }
+    match call_node(session, plan.survivor, RequestBody::GetClusterVersion).await {
+        Ok(Reply::ClusterVersion(version)) if version < VERSION_6 => {}
+        Err(error) if error.code != ErrorCode::InvalidArgument => return Err(error),
+        // The shard is reconciled before it serves, or the survivor or the proxy runs 0.2.0.
+        _ => return Ok(Vec::new()),
+    }
+    let list_deletions = async || {
+        fences::list_deletions(&session.client, Options::with_timeout(SERVICE_TIMEOUT)).await.map_err(
+            |error| {
+                let message = format!(
+                    "cannot read the catalog's bucket deletions ({error:#}); recover the controller first"
+                );
+                Error::new(ErrorCode::RetryLater, message)
+            },
+        )
+    };
+    cache.get_or_init(list_deletions).await.clone()
 }
 
 async fn wait_for_service(session: &Session, survivor: NodeId, shard_id: ShardId) -> bool {

@@ -62,22 +62,31 @@ fn form_cluster_from_names_with_only_ipv6_addresses() {
 }
 
 #[test]
-fn refuse_hosts_with_different_address_families() {
-    let cluster = DevCluster::start(3);
-    let directory = cluster.get_directory().join("mixed");
-    for (subcommand, hosts) in [
-        ("init", &["a=127.0.0.1", "b=127.0.0.2", "c=[::1]"][..]),
-        ("init", &["a=localhost", "b=[::1]:7500", "c=[::1]:7600"]),
-        ("add-node", &["a=[::1]"]),
-    ] {
-        let arguments = [&["admin", subcommand, "--output-dir", directory.to_str().unwrap()], hosts].concat();
-        let output = cluster.run_cli(&arguments);
-        assert!(output.stderr.contains("expected one address family"), "{arguments:?}: {}", output.stderr);
-        assert!(!directory.exists());
-    }
-    let placement =
-        wait_until(|| cluster.connect_http(0).call_operation("get_placement", json!({})).check_success());
-    assert_eq!(placement["nodes"].as_array().unwrap().len(), 3);
+fn form_cluster_from_ipv4_and_ipv6_addresses() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+    let output_directory = directory.path().join("cluster");
+    let addresses = [("127.0.0.1", 0), ("[::1]", 2), ("[::1]", 4)]
+        .map(|(host, offset)| format!("{host}:{}", ports.base_port + offset));
+    let hosts = addresses.iter().zip(1..).map(|(address, id)| format!("zone-{id}={address}"));
+    run_command(
+        build_command(PROGRAM).args(["admin", "init", "--output-dir"]).arg(&output_directory).args(hosts),
+    )
+    .expect_success();
+    let [_first, _second, third] = [1, 2, 3].map(|id| {
+        let path = output_directory.join(format!("node-{id}/node.toml"));
+        fs::write(&path, format!("worker_count = 1\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+        ChildGuard(build_command(PROGRAM).args(["node", "--config"]).arg(path).spawn().unwrap())
+    });
+    let run_cli = |arguments: &[&str]| {
+        let mut command = build_command(PROGRAM);
+        command.args(["--endpoint", &addresses[0], "--timeout", "10s", "--credentials"]);
+        let output = run_command(command.arg(output_directory.join("administrator")).args(arguments));
+        if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
+    };
+    // This needs the replicas of all three nodes.
+    wait_until(|| run_cli(&["admin", "verify"]));
+    drop(third);
+    wait_until(|| run_cli(&["bucket", "list"]));
 }
 
 #[test]

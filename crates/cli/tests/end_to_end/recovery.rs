@@ -1,19 +1,22 @@
 //! `zonemeta admin recover`.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use rustix::process::Signal;
 use serde_json::json;
 use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_protocol::{
-    BucketState, ControlRequest, ControlResponse, Operation, Output, Reply, ShardId, ShardRequest,
+    BucketLayout, BucketState, Condition, ControlRequest, ControlResponse, ErrorCode, Operation, Output,
+    PutObject, Reply, ShardId, ShardRequest,
 };
+use zonemeta_server::NodeConfig;
 
 use crate::cluster::DevCluster;
 use crate::compatibility::start_cluster_at_version_5;
 use crate::faults::BucketModel;
-use crate::http::get_array;
-use crate::process::{CommandOutput, TIMEOUT, send_signal, wait_until};
+use crate::http::{get_array, get_string};
+use crate::process::{ChildGuard, CommandOutput, PROGRAM, TIMEOUT, build_command, send_signal, wait_until};
 
 /// A node that does not answer within the timeout counts as lost.
 fn run_recover(cluster: &DevCluster, arguments: &[&str]) -> CommandOutput {
@@ -67,24 +70,37 @@ fn recover_every_shard_and_controller_after_loss_of_two_zones() {
     assert_eq!(min_floor, Some(1 << 46), "{}", export.stderr);
 }
 
+#[tokio::main(flavor = "current_thread")]
+async fn execute_operation(cluster: &DevCluster, operation: Operation) -> Reply {
+    let client = Client::new(ClientConfig::new(vec![cluster.nodes[0].address.clone()])).unwrap();
+    match client.execute(operation, Options::with_timeout(TIMEOUT)).await.unwrap() {
+        Output::Reply(reply) => *reply,
+        output => panic!("output is {output:?}; expected a reply"),
+    }
+}
+
+fn fetch_layout(cluster: &DevCluster, name: &str) -> BucketLayout {
+    let reply = execute_operation(cluster, ControlRequest::GetBucket { name: name.into() }.into());
+    let Reply::Control(response) = reply else { panic!("reply is {reply:?}") };
+    let ControlResponse::Entry(entry) = *response else { panic!("response is {response:?}") };
+    entry.current.unwrap().layout
+}
+
+/// Sends `state` of the first deletion attempt to the shard of `key`.
+fn set_bucket_state(cluster: &DevCluster, layout: BucketLayout, state: BucketState) {
+    let position = layout.locate_key("key");
+    let request = Box::new(ShardRequest::SetBucketState { position, layout, attempt: 1, state });
+    execute_operation(cluster, Operation::CallShard { shard_id: ShardId::CONTROLLER, request });
+}
+
 /// Returns a new bucket whose first deletion attempt has fenced the shard of `key`. If `is_recorded`, the catalog has that
 /// attempt as aborted, as if the shard had lost its end. Otherwise the catalog lacks it, as if the controller had lost it.
-#[tokio::main(flavor = "current_thread")]
-async fn create_fenced_bucket(cluster: &DevCluster, is_recorded: bool) -> String {
+fn create_fenced_bucket(cluster: &DevCluster, is_recorded: bool) -> String {
     let name = cluster.connect_http(0).create_bucket();
     cluster.connect_http(0).put_object(&name, "key", json!({})).expect_version();
-    let client = Client::new(ClientConfig::new(vec![cluster.nodes[0].address.clone()])).unwrap();
-    let execute_operation =
-        async |operation| client.execute(operation, Options::with_timeout(TIMEOUT)).await.unwrap();
-    let output = execute_operation(ControlRequest::GetBucket { name: name.clone() }.into()).await;
-    let Output::Reply(reply) = output else { panic!("output is {output:?}; expected a reply") };
-    let Reply::Control(response) = *reply else { panic!("reply is {reply:?}") };
-    let ControlResponse::Entry(entry) = *response else { panic!("response is {response:?}") };
-    let layout = entry.current.unwrap().layout;
-    let (bucket_id, position, attempt) = (layout.bucket_id, layout.locate_key("key"), 1);
-    let request =
-        Box::new(ShardRequest::SetBucketState { position, layout, attempt, state: BucketState::Fenced });
-    execute_operation(Operation::CallShard { shard_id: ShardId::CONTROLLER, request }).await;
+    let layout = fetch_layout(cluster, &name);
+    let (bucket_id, attempt) = (layout.bucket_id, 1);
+    set_bucket_state(cluster, layout, BucketState::Fenced);
     if is_recorded {
         let (is_empty, max_version_counter) = (false, 0);
         for request in [
@@ -98,10 +114,78 @@ async fn create_fenced_bucket(cluster: &DevCluster, is_recorded: bool) -> String
             },
             ControlRequest::FinishDeletion { name: name.clone(), bucket_id, attempt },
         ] {
-            execute_operation(request.into()).await;
+            execute_operation(cluster, request.into());
         }
     }
     name
+}
+
+fn recover_every_shard(cluster: &DevCluster) {
+    // A recovery that omits the controller waits for it until its timeout.
+    wait_until(|| {
+        let output = run_recover(cluster, &["--dry-run"]);
+        if output.stdout.contains("in the controller") { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    wait_until(|| {
+        let output = run_recover(cluster, &["--accept-data-loss", "--json"]);
+        // Only a repetition that finds no further shard without a leader omits `survivor` and reports the controller.
+        let is_complete = output.stdout.contains(r#""recovered""#) && !output.stdout.contains("survivor");
+        if output.exit_code == Some(0) && is_complete { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+}
+
+/// The survivor has the first `step_count` changes of a deletion to the catalog, but neither its fences nor its tombstones.
+fn put_during_recovery_that_loses_fence_at_version_5(step_count: usize) {
+    let mut cluster = start_cluster_at_version_5();
+    let name = cluster.connect_http(0).create_bucket();
+    let bucket_id = fetch_layout(&cluster, &name).bucket_id;
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let config = ClientConfig::new(vec![cluster.nodes[0].address.clone()]);
+    let client = runtime.block_on(async { Client::new(config).unwrap() });
+    let execute_later = |operation| {
+        let client = client.clone();
+        runtime.spawn(async move { client.execute(operation, Options::with_timeout(TIMEOUT)).await })
+    };
+    // The client caches the bucket.
+    let get = execute_later(Operation::GetObject { bucket: name.clone(), key: "key".into() });
+    assert_eq!(runtime.block_on(get).unwrap().unwrap_err().code, ErrorCode::NoSuchKey);
+    cluster.wait_until_replicated();
+    // Every further commit needs the survivor.
+    cluster.kill_node(2);
+    let (attempt, is_empty, max_version_counter) = (1, true, 0);
+    let steps = [
+        ControlRequest::BeginDeletion { name: name.clone(), bucket_id, last_attempt: 0 },
+        ControlRequest::DecideDeletion {
+            name: name.clone(),
+            bucket_id,
+            attempt,
+            is_empty,
+            max_version_counter,
+        },
+        ControlRequest::FinishDeletion { name: name.clone(), bucket_id, attempt },
+    ];
+    steps.into_iter().take(step_count).for_each(|request| _ = execute_operation(&cluster, request.into()));
+    cluster.kill_node(1);
+    for index in [1, 2] {
+        fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
+        cluster.restart_node(index);
+    }
+    let (key, content, condition) = ("key".into(), Default::default(), Condition::None);
+    let put = execute_later(Operation::PutObject(PutObject {
+        bucket: name,
+        key,
+        content,
+        condition,
+        request_id: None,
+    }));
+    recover_every_shard(&cluster);
+    let result = runtime.block_on(put).unwrap().map_err(|error| error.code);
+    assert_eq!(result, Err(ErrorCode::NoSuchBucket), "the deletion may have found the shard empty");
+}
+
+#[test]
+fn acknowledge_no_put_after_recovery_during_deletion_at_cluster_version_5() {
+    (1..=3).for_each(put_during_recovery_that_loses_fence_at_version_5);
 }
 
 fn put_after_recovery_of_fenced_bucket_at_version_5(is_recorded: bool) {
@@ -109,22 +193,16 @@ fn put_after_recovery_of_fenced_bucket_at_version_5(is_recorded: bool) {
     let bucket = create_fenced_bucket(&cluster, is_recorded);
     cluster.wait_until_replicated();
     wipe_two_zones(&mut cluster);
-    // A recovery that omits the controller waits for it until its timeout.
-    wait_until(|| {
-        let output = run_recover(&cluster, &["--dry-run"]);
-        if output.stdout.contains("in the controller") { Ok(()) } else { Err(format!("{output:?}")) }
-    });
-    wait_until(|| {
-        let output = run_recover(&cluster, &["--accept-data-loss", "--json"]);
-        // Only a repetition that finds no further shard without a leader omits `survivor` and reports the controller.
-        let is_complete = output.stdout.contains(r#""recovered""#) && !output.stdout.contains("survivor");
-        if output.exit_code == Some(0) && is_complete { Ok(()) } else { Err(format!("{output:?}")) }
-    });
+    recover_every_shard(&cluster);
     let client = cluster.connect_http(0);
     client.get_object(&bucket, "key").expect_version();
-    let options = if is_recorded { json!({}) } else { json!({ "timeout_ms": 1000 }) };
-    let body = client.put_object(&bucket, "key", options).body;
+    let body = client.put_object(&bucket, "key", json!({})).body;
     assert!(body["version"].is_u64(), "the bucket refuses writes: {body}");
+    if !is_recorded {
+        // The lost controller may have committed the attempt.
+        set_bucket_state(&cluster, fetch_layout(&cluster, &bucket), BucketState::Deleted);
+        assert_eq!(client.get_object(&bucket, "key").expect_version(), body["version"]);
+    }
 }
 
 #[test]
@@ -133,8 +211,7 @@ fn remove_fence_of_aborted_deletion_after_recovery_at_cluster_version_5() {
 }
 
 #[test]
-#[should_panic(expected = "the bucket refuses writes")]
-fn known_issue_keep_fence_of_lost_deletion_at_cluster_version_5() {
+fn remove_fence_of_lost_deletion_at_cluster_version_5() {
     put_after_recovery_of_fenced_bucket_at_version_5(false);
 }
 
@@ -203,4 +280,96 @@ fn restart_named_shard_of_which_no_node_has_rows() {
         assert!(!output.stdout.contains("no_survivor"), "the shard cannot be restarted: {output:?}");
         if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
     });
+}
+
+/// Adds and starts a node of `zone`. Returns its configuration, its address and its process.
+fn start_added_node(cluster: &DevCluster, zone: &str, port_offset: u16) -> (PathBuf, String, ChildGuard) {
+    let address = format!("127.0.0.1:{}", cluster.ports.base_port + port_offset);
+    let directory = cluster.get_directory().join("added");
+    let added = cluster.run_admin(&format!("add-node --output-dir {} {zone}={address}", directory.display()));
+    let path = PathBuf::from(get_string(&added.expect_json()["node_configs"][0]));
+    fs::write(&path, format!("worker_count = 1\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    let process = start_node(&path);
+    (path, address, process)
+}
+
+fn start_node(config_path: &Path) -> ChildGuard {
+    ChildGuard(build_command(PROGRAM).args(["node", "--config"]).arg(config_path).spawn().unwrap())
+}
+
+#[test]
+fn form_cluster_of_added_nodes_whose_map_files_are_all_corrupt() {
+    let mut cluster = DevCluster::start(3);
+    let nodes =
+        [("a", 16), ("b", 18), ("c", 20)].map(|(zone, offset)| start_added_node(&cluster, zone, offset));
+    cluster.run_admin("decommission 1 2 3").expect_success();
+    (0..3).for_each(|index| cluster.kill_node(index));
+    let endpoint = nodes[0].1.clone();
+    let paths = nodes.map(|(path, ..)| path);
+    let _processes = paths.map(|path| {
+        fs::write(NodeConfig::load(&path).unwrap().data_directory.join("map"), "corrupt").unwrap();
+        start_node(&path)
+    });
+    wait_until(|| {
+        let output = cluster.run_cli(&["--endpoint", &endpoint, "--json", "admin", "plan"]);
+        let plan =
+            serde_json::from_str::<serde_json::Value>(&output.stdout).map_err(|_| format!("{output:?}"))?;
+        if plan["unreported_count"] == 0 { Ok(()) } else { Err(plan.to_string()) }
+    });
+}
+
+/// Replaces nodes 2 and 3 with nodes 4 and 5 while node 1 is down.
+fn replace_two_zones_without_first_node(cluster: &mut DevCluster) -> [(PathBuf, String, ChildGuard); 2] {
+    cluster.wait_until_replicated();
+    cluster.kill_node(0);
+    let nodes = [("b", 16), ("c", 18)].map(|(zone, offset)| start_added_node(cluster, zone, offset));
+    // Their standbys leave only once they stop.
+    cluster.run_admin("decommission 2 3 --no-wait").expect_success();
+    cluster.wait_for_plan(|plan| {
+        get_array(&plan["nodes"]).iter().all(|node| node["mode"] == "active" || node["replica_count"] == 0)
+    });
+    [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
+    nodes
+}
+
+/// Repeats the changes that the controller has lost.
+fn repeat_replacement(cluster: &mut DevCluster, addresses: [&str; 2], model: &mut BucketModel) {
+    model.check_keys(&cluster.connect_http(0));
+    model.overwrite_keys(&cluster.connect_http(0));
+    let add_nodes = |hosts: String| {
+        let directory = tempfile::tempdir().unwrap();
+        let added =
+            cluster.run_admin(&format!("add-node --output-dir {} {hosts}", directory.path().display()));
+        Vec::from_iter(
+            get_array(&added.expect_json()["nodes"]).iter().map(|node| node["id"].as_u64().unwrap()),
+        )
+    };
+    assert_eq!(add_nodes(format!("a=127.0.0.1:{}", cluster.ports.base_port + 20)), [6]);
+    assert_eq!(add_nodes(format!("b={} c={}", addresses[0], addresses[1])), [4, 5]);
+    cluster.run_admin("decommission 2 3 6").expect_success();
+    wait_until(|| {
+        let output = cluster.run_admin("verify");
+        if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    model.check_keys(&cluster.connect_http(0));
+}
+
+#[test]
+fn recover_from_survivor_that_missed_replacement_of_both_other_zones() {
+    let mut cluster = DevCluster::start(3);
+    let mut model = BucketModel::create(&cluster.connect_http(0));
+    let nodes = replace_two_zones_without_first_node(&mut cluster).map(|(path, address, _)| (path, address));
+    let _processes = nodes.each_ref().map(|(path, _)| {
+        fs::remove_dir_all(NodeConfig::load(path).unwrap().data_directory).unwrap();
+        start_node(path)
+    });
+    cluster.restart_node(0);
+    let [first, second] = nodes.each_ref().map(|(path, _)| path.to_str().unwrap());
+    wait_until(|| {
+        let output = run_recover(&cluster, &["--announce-node", first, "--announce-node", second]);
+        assert!(!output.stderr.contains("unexpected argument"), "{output:?}");
+        if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    recover_every_shard(&cluster);
+    repeat_replacement(&mut cluster, [&nodes[0].1, &nodes[1].1], &mut model);
 }

@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, future, stream};
 use zonemeta_protocol::{
-    BucketId, BucketLayout, BucketState, ClusterMap, ControlRequest, Error, ErrorCode, MissedSplit, NodeId,
-    OldRowsOrder, Operation, Position, PositionRange, RecoveryOrder, ReplicaStatus, Reply, RequestBody,
-    ShardDescriptor, ShardId, ShardRequest,
+    BucketDeletion, BucketId, BucketLayout, BucketState, ClusterMap, ControlRequest, Error, ErrorCode,
+    MissedSplit, NodeId, OldRowsOrder, Operation, Position, PositionRange, RecoveryOrder, ReplicaStatus,
+    Reply, RequestBody, ShardDescriptor, ShardId, ShardRequest,
 };
 
 use self::survey::{Survey, list_missed_children};
@@ -51,15 +51,18 @@ impl RecoveryPlan {
     }
 
     /// Returns the request for `survivor` that starts the recovery.
-    pub fn build_order_request(&self) -> RequestBody {
+    /// `deletions` must be empty for a node of 0.2.0.
+    pub fn build_order_request(&self, deletions: Vec<BucketDeletion>) -> RequestBody {
         let other_voters = Some(self.order.other_voters.clone());
         match self.old_rows_descriptor.clone() {
             Some(descriptor) => RequestBody::RecoverOldRows(Box::new(OldRowsOrder {
                 descriptor,
                 other_voters,
                 is_empty: self.is_empty,
+                deletions,
             })),
-            None => RequestBody::RecoverReplica(Box::new(self.order.clone())),
+            None if deletions.is_empty() => RequestBody::RecoverReplica(Box::new(self.order.clone())),
+            None => RequestBody::RecoverReplicaWithDeletions(Box::new(self.order.clone()), deletions),
         }
     }
 }
@@ -260,8 +263,12 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
                 return Ok(RecoveryDecision::NoSurvivor);
             }
         }
-        let query =
-            Box::new(OldRowsOrder { descriptor: descriptor.clone(), other_voters: None, is_empty: false });
+        let query = Box::new(OldRowsOrder {
+            descriptor: descriptor.clone(),
+            other_voters: None,
+            is_empty: false,
+            deletions: Vec::new(),
+        });
         let calls =
             self.node_ids.iter().map(|&id| (self.call_node)(id, RequestBody::RecoverOldRows(query.clone())));
         let Some(index) = future::join_all(calls).await.iter().position(Result::is_ok) else {
@@ -284,8 +291,12 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
                 node.id
             ));
         }
-        let query =
-            Box::new(OldRowsOrder { descriptor: descriptor.clone(), other_voters: None, is_empty: true });
+        let query = Box::new(OldRowsOrder {
+            descriptor: descriptor.clone(),
+            other_voters: None,
+            is_empty: true,
+            deletions: Vec::new(),
+        });
         let calls =
             self.node_ids.iter().map(|&id| (self.call_node)(id, RequestBody::RecoverOldRows(query.clone())));
         for (&node_id, result) in self.node_ids.iter().zip(future::join_all(calls).await) {

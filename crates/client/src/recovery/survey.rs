@@ -81,7 +81,7 @@ impl Survey {
         if voters.iter().all(|(_, disk_id)| disk_id.is_none()) {
             return Err(format!(
                 "only zone {:?} has a reachable node, and every write needs two zones; start a node of another zone, \
-                 with an empty disk if necessary",
+                 with an empty disk if necessary. If that node waits to be admitted, use --announce-node",
                 survivor.zone
             ));
         }

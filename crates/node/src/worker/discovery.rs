@@ -53,6 +53,29 @@ impl Worker {
         }
         self.merge_registry(registry);
         self.reread_stored_registry();
+        if self.context.map.find_node(self.context.node_id).is_none() {
+            self.complete_bootstrap_registry(&self.node.clone().settings.initial_nodes);
+        }
+    }
+
+    /// An added node whose map file is corrupt starts with the bootstrap's map, whose nodes may all be decommissioned. If its
+    /// peers do too, no registry has a later version. While the controller is silent, it therefore takes the nodes that it
+    /// lacks from any source. The controller's deltas remove those that are decommissioned.
+    fn complete_bootstrap_registry(&mut self, nodes: &[NodeInfo]) {
+        let (map, bootstrap_map) = (&self.context.map, &self.node.initial_cluster.map);
+        let (version, is_added) =
+            (bootstrap_map.version, bootstrap_map.find_node(self.context.node_id).is_none());
+        if !is_added || map.version != version || !self.is_controller_silent() {
+            return;
+        }
+        let mut unknown_nodes =
+            Vec::from_iter(nodes.iter().filter(|node| map.find_node(node.id).is_none()).cloned());
+        if !unknown_nodes.is_empty() {
+            self.update_map(move |map| {
+                unknown_nodes.retain(|node| map.version == version && map.find_node(node.id).is_none());
+                map.insert_nodes(unknown_nodes);
+            });
+        }
     }
 
     fn reread_stored_registry(&mut self) {
@@ -127,9 +150,37 @@ impl Worker {
         Ok(Reply::Map(self.build_registry()))
     }
 
+    /// Lets the node admit `nodes`, whose registration it has missed, so that a recovery can give them voters.
+    pub(super) fn insert_announced_nodes(&mut self, mut nodes: Vec<NodeInfo>) -> Result<Reply, Rejection> {
+        let map = &self.context.map;
+        nodes.retain(|node| map.find_node(node.id).is_none_or(|known| known.zone != node.zone));
+        for node in &nodes {
+            node.validate().map_err(|error| Rejection::InvalidArgument(error.message))?;
+            let NodeInfo { id, zone, .. } = node;
+            let message = if let Some(known) = map.find_node(*id) {
+                format!("zone of node {id} is {zone:?}; expected its registered zone {:?}", known.zone)
+            } else if map.nodes.iter().all(|known| known.zone != *zone) {
+                format!("zone of node {id} is {zone:?}; expected a zone of this cluster")
+            } else if map.nodes.len() + nodes.len() > MAX_NODE_COUNT {
+                format!("the registry would exceed {MAX_NODE_COUNT} nodes")
+            } else if !self.is_controller_silent() {
+                format!("the controller answers; register node {id} with `zonemeta admin add-node`")
+            } else {
+                continue;
+            };
+            return Err(Rejection::InvalidArgument(message));
+        }
+        if !nodes.is_empty() {
+            self.update_map(move |map| map.insert_nodes(nodes));
+        }
+        Ok(Reply::Map(self.build_registry()))
+    }
+
     pub(super) fn merge_registry(&mut self, registry: Arc<ClusterMap>) {
         if self.context.map.lacks_part_of(&registry) {
             self.update_map(move |map| map.merge_registry(&registry));
+        } else {
+            self.complete_bootstrap_registry(&registry.nodes);
         }
     }
 }

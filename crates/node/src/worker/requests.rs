@@ -33,7 +33,9 @@ impl Worker {
     ) -> StorageResult<()> {
         let inspected_id = match &request.body {
             RequestBody::InspectReplica { shard_id } => Some(*shard_id),
-            RequestBody::RecoverReplica(order) => Some(order.shard_id),
+            RequestBody::RecoverReplica(order) | RequestBody::RecoverReplicaWithDeletions(order, _) => {
+                Some(order.shard_id)
+            }
             RequestBody::RecoverOldRows(order) => Some(order.descriptor.id),
             _ => None,
         };
@@ -85,7 +87,12 @@ impl Worker {
             RequestBody::Execute(_) => Err(Rejection::InvalidArgument(
                 "the endpoint is a node; expected only proxies or only nodes".into(),
             )),
-            RequestBody::RecoverReplica(order) => self.recover_replica(&order)?,
+            RequestBody::RecoverReplica(order) => self.recover_replica(&order, &[])?,
+            RequestBody::RecoverReplicaWithDeletions(order, deletions) => {
+                self.recover_replica(&order, &deletions)?
+            }
+            RequestBody::GetClusterVersion => Ok(Reply::ClusterVersion(self.context.cluster_version)),
+            RequestBody::AnnounceNodes(nodes) => self.insert_announced_nodes(nodes),
             RequestBody::RecoverOldRows(order) => self.recover_old_rows(&order)?,
             RequestBody::ExchangeRegistry(registry) => self.exchange_registry(registry),
             RequestBody::WaiveNode { node_id } => self.waive_node(node_id, None),

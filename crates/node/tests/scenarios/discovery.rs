@@ -85,6 +85,11 @@ fn find_peers_after_map_corruption(corrupt_count: usize) -> bool {
         cluster.send_directives(node_id, Directives { map_delta, ..Directives::default() });
     }
     cluster.run_for(SECOND);
+    // As after `admin add-node`, each configuration lists the nodes that were registered at that time.
+    let nodes = cluster[node_ids[2]].get_node().unwrap().map.get_map().nodes.clone();
+    for node_id in node_ids {
+        cluster[node_id].settings.initial_nodes = nodes[..usize::from(node_id.0)].to_vec();
+    }
     cluster.discard_map_changes();
     node_ids.into_iter().for_each(|node_id| cluster[node_id].power_off());
     for &node_id in &node_ids[..corrupt_count] {
@@ -118,8 +123,7 @@ fn find_peers_through_the_only_intact_map_file() {
 }
 
 #[test]
-#[should_panic(expected = "the nodes lack each other's addresses")]
-fn known_issue_find_no_peers_when_every_map_file_is_corrupt() {
+fn find_peers_when_every_map_file_is_corrupt() {
     assert!(find_peers_after_map_corruption(3), "the nodes lack each other's addresses");
 }
 

@@ -527,7 +527,12 @@ fn recover_child_from_old_rows(cluster: &mut Cluster, descriptor: ShardDescripto
         other_voters.push((node_id, Some(inspect_node(cluster, node_id, CHILD).disk_id)));
     }
     cluster.network.remove_all_rules();
-    let order = Box::new(OldRowsOrder { descriptor, other_voters: Some(other_voters), is_empty: false });
+    let order = Box::new(OldRowsOrder {
+        descriptor,
+        other_voters: Some(other_voters),
+        is_empty: false,
+        deletions: Vec::new(),
+    });
     let reply = cluster.call_worker(survivor, RequestBody::RecoverOldRows(order));
     assert_eq!(reply, Ok(Reply::RecoveryStarted));
     assert!(put_version(cluster, CHILD, "zz") > lost_version);
@@ -544,7 +549,12 @@ fn refuse_empty_restart_on_node_with_any_rows_of_the_range() {
         let [unknown_child, unknown_parent] =
             [&child, &parent].map(|known| ShardDescriptor { id: ShardId(99), ..known.clone() });
         for descriptor in [child, parent, unknown_child, unknown_parent] {
-            let order = Box::new(OldRowsOrder { descriptor, other_voters: None, is_empty: true });
+            let order = Box::new(OldRowsOrder {
+                descriptor,
+                other_voters: None,
+                is_empty: true,
+                deletions: Vec::new(),
+            });
             let reply = cluster.call_worker(survivor, RequestBody::RecoverOldRows(order.clone()));
             assert!(matches!(reply, Err(Rejection::InvalidArgument(_))), "{reply:?} to {order:?}");
             assert_eq!(cluster.call_worker(empty_node, RequestBody::RecoverOldRows(order)), Ok(Reply::Done));
@@ -558,7 +568,8 @@ fn keep_old_rows_through_unrelated_damage_and_transient_read_errors() {
     let own_span = row_keys::iter_position_spans(&descriptor.range).next().unwrap();
     let unused_span = (vec![200], vec![201]);
     let list_span = (vec![row_keys::REPLICA_FAMILY, 0xFF], vec![row_keys::REPLICA_FAMILY + 1]);
-    let query = Box::new(OldRowsOrder { descriptor, other_voters: None, is_empty: false });
+    let query =
+        Box::new(OldRowsOrder { descriptor, other_voters: None, is_empty: false, deletions: Vec::new() });
     let is_recoverable = |cluster: &mut Cluster| {
         cluster.call_worker(survivor, RequestBody::RecoverOldRows(query.clone())) == Ok(Reply::Done)
     };
@@ -863,7 +874,8 @@ fn keep_rows_of_missed_split_when_recovery_replaces_parent() {
     cluster[third].cycle_power();
     cluster.run_for(2 * SECOND);
     assert!(cluster.has_record(third, UPPER_KEY));
-    let query = Box::new(OldRowsOrder { descriptor, other_voters: None, is_empty: false });
+    let query =
+        Box::new(OldRowsOrder { descriptor, other_voters: None, is_empty: false, deletions: Vec::new() });
     assert_eq!(cluster.call_worker(third, RequestBody::RecoverOldRows(query)), Ok(Reply::Done));
 }
 

@@ -58,7 +58,8 @@ fn refuse_empty_restart_until_abandoned_data_is_moved_away() {
     disk.abandon().unwrap();
     cluster[third].cycle_power();
     assert_unready(&mut cluster, third);
-    let order = Box::new(OldRowsOrder { descriptor, other_voters: None, is_empty: true });
+    let order =
+        Box::new(OldRowsOrder { descriptor, other_voters: None, is_empty: true, deletions: Vec::new() });
     let reply = cluster.call_worker(third, RequestBody::RecoverOldRows(order.clone()));
     assert!(matches!(reply, Err(Rejection::InvalidArgument(_))), "reply is {reply:?}");
     cluster[third].disk.fs.remove_directory(&disk.get_disk_directory()).unwrap();

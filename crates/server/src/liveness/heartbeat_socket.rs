@@ -17,7 +17,7 @@ use zonemeta_transport::{find_cached_addresses, read_monotonic_clock};
 use crate::host::ProcessState;
 use crate::lifecycle::process::spawn_thread;
 use crate::liveness::heartbeat_codec::HeartbeatCodec;
-use crate::liveness::peer_sender::PeerSender;
+use crate::liveness::peer_sender::{PeerSender, can_reach_family, open_socket};
 use crate::liveness::receive_wait::ReceiveWait;
 use crate::network::listener::bind_socket;
 
@@ -97,7 +97,7 @@ impl HeartbeatSocket {
         let peer = self.process.find_node(peer_id)?;
         let delay = self.process.config.get_send_delay(&peer.zone);
         let address = find_cached_addresses(&peer.address)
-            .and_then(|candidates| choose_address(self.socket.local_addr()?, candidates))
+            .and_then(|candidates| choose_address(&self.socket, candidates))
             .inspect_err(|error| {
                 if error.kind() != io::ErrorKind::WouldBlock {
                     _ = self.warnings.try_send(format!("cannot send heartbeats to node {peer_id}: {error}"));
@@ -178,13 +178,20 @@ fn measure_socket_delay(socket: &UdpSocket) -> Option<Duration> {
     SystemTime::now().duration_since(arrived_at).ok()
 }
 
-/// Prefers IPv4, as a listener does. Only the IPv6 wildcard reaches both families.
-fn choose_address(local: SocketAddr, candidates: Vec<SocketAddr>) -> io::Result<SocketAddr> {
-    let is_dual_stack = local.is_ipv6() && local.ip().is_unspecified();
-    let reachable = candidates.iter().filter(|address| is_dual_stack || address.is_ipv6() == local.is_ipv6());
-    reachable.copied().min_by_key(SocketAddr::is_ipv6).ok_or_else(|| {
-        io::Error::other(format!(
-            "listen_address is {local}, which cannot reach {candidates:?}; expected [::]"
-        ))
-    })
+/// Prefers the address family of `listener`, and then IPv4, as a listener does. Fails if the host has no route to the other
+/// family.
+fn choose_address(listener: &UdpSocket, candidates: Vec<SocketAddr>) -> io::Result<SocketAddr> {
+    let local = listener.local_addr()?;
+    let address =
+        candidates.into_iter().min_by_key(|&address| (!can_reach_family(local, address), address.is_ipv6()));
+    let address = address.ok_or_else(|| io::Error::other("its name has no address"))?;
+    if !can_reach_family(local, address) {
+        // For UDP, this only looks up the route.
+        open_socket(listener, address)?.connect(address).map_err(|error| {
+            io::Error::other(format!(
+                "{address} is not in the address family of listen_address {local}: {error}"
+            ))
+        })?;
+    }
+    Ok(address)
 }

@@ -4,28 +4,40 @@
 //! takes 3 s to fail. On a shared socket, a few dead hosts of the local subnet would block the heartbeats to all others.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use rustix::net::{SocketType, sockopt};
 
 use crate::network::listener::bind_socket;
 
+/// The sockets for IPv4 and for IPv6. Each is opened at its first use.
 #[derive(Default)]
-pub(super) struct PeerSender(Option<UdpSocket>);
+pub(super) struct PeerSender([Option<UdpSocket>; 2]);
 
 impl PeerSender {
-    /// Sends from the IP address of `listener`, and from `listener` itself while no socket can be opened. Never blocks.
-    /// A failed send is a lost datagram.
+    /// Sends from the IP address of `listener` if that reaches `address`, and from `listener` itself while no socket can
+    /// be opened. Never blocks. A failed send is a lost datagram.
     pub fn send_datagram(&mut self, listener: &UdpSocket, datagram: &[u8], address: SocketAddr) {
-        if self.0.is_none() {
-            self.0 = open_socket(listener).ok();
+        let socket = &mut self.0[usize::from(address.is_ipv6())];
+        if socket.is_none() {
+            *socket = open_socket(listener, address).ok();
         }
-        _ = self.0.as_ref().unwrap_or(listener).send_to(datagram, address);
+        _ = socket.as_ref().unwrap_or(listener).send_to(datagram, address);
     }
 }
 
-fn open_socket(listener: &UdpSocket) -> io::Result<UdpSocket> {
+/// Only the IPv6 wildcard reaches both address families.
+pub(super) fn can_reach_family(local: SocketAddr, remote: SocketAddr) -> bool {
+    local.is_ipv6() == remote.is_ipv6() || local.ip() == Ipv6Addr::UNSPECIFIED
+}
+
+/// No receiver reads the source address, so the kernel can choose one in the other family.
+pub(super) fn open_socket(listener: &UdpSocket, remote: SocketAddr) -> io::Result<UdpSocket> {
     let mut address = listener.local_addr()?;
+    if !can_reach_family(address, remote) {
+        let ip = if remote.is_ipv6() { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+        address = SocketAddr::new(ip, 0);
+    }
     address.set_port(0);
     let socket = bind_socket(address, SocketType::DGRAM)?;
     // Nothing reads the socket. Linux raises the size to its minimum.
