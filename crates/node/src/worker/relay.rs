@@ -4,6 +4,8 @@
 //! A node without a replica passes the request to a voter, which may relay it once more. A client then needs only one
 //! connection behind a congested network. A follower whose link to the leader is late does the same.
 //!
+//! A voter that reaches only standbys passes every request to the node of one, which relays it to the other voter.
+//!
 //! The leader treats the request like any other, so its rejection still means that this copy was not executed. That
 //! needs each copy to arrive at most once, although frames may be duplicated.
 
@@ -48,7 +50,8 @@ pub(crate) enum RelayMessage {
         timeout_ms: u32,
     },
     Response(Result<Reply, Rejection>),
-    /// From a node without a replica or with a late link to the leader, for any voter. From version 6 on.
+    /// From a node without a replica or with a late link to the leader, for any voter; or from a voter that reaches no
+    /// other, for a standby's node. From version 6 on.
     IndirectRequest {
         request: ShardRequest,
         size_bytes: u32,
@@ -153,15 +156,43 @@ impl Worker {
             }
             return build_target(leader, true);
         }
-        if !may_be_indirect || self.find_other_owner(shard_id).is_some() {
+        if self.find_other_owner(shard_id).is_some() {
             return None;
         }
         let map = &self.context.map;
+        if arrival.connection == ConnectionId::RELAY {
+            // The sender reaches only standbys. The next node does not relay the request again.
+            let &(sender, _) = self.relay.received.get(&arrival.request_id)?;
+            let descriptor = match arrival.request.get_position() {
+                Some(position) if shard_id != ShardId::CONTROLLER => {
+                    &map.shards[map.find_shard_index(position)]
+                }
+                _ => map.iter_groups().find(|group| group.id == shard_id)?,
+            };
+            if descriptor.id != shard_id || !descriptor.nodes.contains(&sender) {
+                return None;
+            }
+            let mut voters = descriptor.nodes.iter().filter(|&&node_id| node_id != sender);
+            return build_target(voters.find_map(find_live_peer)?.node_id, true);
+        }
+        if !may_be_indirect {
+            return None;
+        }
         let descriptor = &map.shards[map.find_shard_index(arrival.request.get_position()?)];
         if descriptor.id != shard_id || descriptor.nodes.contains(&self.context.node_id) {
             return None;
         }
         build_target(descriptor.nodes.iter().find_map(find_live_peer)?.node_id, false)
+    }
+
+    /// Returns a standby's node for a voter that is cut off from the other one. No redirect could help this node's client.
+    pub(super) fn find_standby_target(&self, arrival: &Arrival) -> Option<RelayTarget> {
+        if arrival.connection == ConnectionId::RELAY || self.context.cluster_version < VERSION_6 {
+            return None;
+        }
+        let node_id =
+            self.shards.get(&arrival.flow.shard_id)?.replica.find_relaying_standby(&self.context)?;
+        Some(RelayTarget { node_id, nonce: self.find_peer_nonce(node_id)?, is_leader: false })
     }
 
     pub(super) fn relay_request(&mut self, target: RelayTarget, arrival: Arrival) {

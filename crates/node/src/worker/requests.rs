@@ -79,6 +79,10 @@ impl Worker {
                 }
                 // A redirect is as cheap as a rejection, and tells the client more.
                 if !self.shards.get(&shard_id).is_some_and(Shard::is_leader) {
+                    if let Some(target) = self.find_standby_target(&arrival) {
+                        self.relay_request(target, arrival);
+                        return Ok(());
+                    }
                     return self.evaluate_request(arrival);
                 }
                 let decision = self.requests.push_request(self.context.now.monotonic, arrival);

@@ -60,18 +60,28 @@ fn write_and_read_through_node_without_replica() {
     }
 }
 
-/// journal/standbys-relay-nothing.md has the argument.
 #[test]
-#[should_panic(expected = "the request was not relayed")]
-fn known_issue_refuse_relay_at_voter_that_reaches_only_standbys() {
-    let Outage { mut cluster, leader, follower, .. } = start_with_standbys(|_| {});
-    cluster.network.cut_link(leader, follower);
-    cluster.run_for(5 * SECOND);
-    cluster.put_value(SHARD, "key", 1);
-    let entry_node = if cluster.find_leader(SHARD) == Some(leader) { follower } else { leader };
-    let put = build_relayed_put(&mut cluster, 2);
-    let result = cluster.call_worker(entry_node, put);
-    assert!(matches!(result, Ok(Reply::Outcome(_))), "the request was not relayed: {result:?}");
+fn write_and_read_through_voter_that_reaches_only_standbys() {
+    for worker_count in [1, 2] {
+        let Outage { mut cluster, leader, follower, .. } =
+            start_with_standbys(|settings| settings.worker_count = worker_count);
+        cluster.network.cut_link(leader, follower);
+        cluster.run_for(5 * SECOND);
+        cluster.put_value(SHARD, "key", 1);
+        let entry_node = if cluster.find_leader(SHARD) == Some(leader) { follower } else { leader };
+        let put = ShardRequest::Write(cluster.build_put(SHARD, "key", 3));
+        for (value, body) in [(2, build_relayed_put(&mut cluster, 2)), (3, RequestBody::Shard(SHARD, put))] {
+            let result = cluster.call_worker(entry_node, body);
+            assert!(matches!(result, Ok(Reply::Outcome(_))), "the request was not relayed: {result:?}");
+            assert_eq!(cluster.get_value(SHARD, "key"), Some(value));
+        }
+        let get = cluster.build_get(SHARD, "key");
+        let expected = cluster.call_leader(SHARD, get.clone());
+        assert_eq!(cluster.call_worker(entry_node, RequestBody::Shard(SHARD, get)), expected);
+        let result =
+            cluster.call_worker(entry_node, RequestBody::Shard(SHARD, ShardRequest::StartVerification));
+        assert!(matches!(result, Ok(Reply::VerificationStarted { .. })), "got {result:?}");
+    }
 }
 
 #[test]

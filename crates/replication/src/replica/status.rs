@@ -11,6 +11,8 @@ use crate::{MedianClock, ReplicaContext};
 
 /// A leader's node that has been silent for three heartbeats has probably failed.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(150);
+/// See [`Replica::find_relaying_standby`].
+const MIN_VOTER_SILENCE: Duration = Duration::from_secs(3);
 
 /// Where a replica that cannot serve a request expects it to be served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +35,21 @@ impl Replica {
             Some(peer) => LeaderHint::Known(peer.node_id),
             None => LeaderHint::Unknown,
         }
+    }
+
+    /// Returns the node of a live standby if no other voter has been live for `MIN_VOTER_SILENCE`. An election would
+    /// have ended by then, so one of those voters may lead with the standbys.
+    pub fn find_relaying_standby(&self, context: &ReplicaContext) -> Option<NodeId> {
+        let is_recently_live =
+            |peer: &PeerView| peer.is_live || context.now.monotonic - peer.heard_at < MIN_VOTER_SILENCE;
+        let mut voters =
+            self.get_descriptor().nodes.iter().filter_map(|&node_id| context.view.find_peer(node_id));
+        if voters.any(is_recently_live) || matches!(self.get_leader_hint(context), LeaderHint::Known(_)) {
+            return None;
+        }
+        let members = self.header.membership.iter_quorum_members();
+        let mut standbys = members.filter(|member| member.id.is_standby());
+        standbys.find_map(|member| Self::find_live_member(context, member)).map(|peer| peer.node_id)
     }
 
     /// Returns the member's node if it is supported and still has the member's disk.
