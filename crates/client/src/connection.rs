@@ -13,7 +13,8 @@ use zonemeta_protocol::{
     VERSION_6,
 };
 use zonemeta_transport::{
-    DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, dial_frame_socket, encode_frame,
+    DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, demote_address, dial_frame_socket,
+    encode_frame,
 };
 
 use crate::effects::Disconnect;
@@ -61,6 +62,8 @@ struct Batch {
 
 /// Dropping it closes the connection.
 pub(crate) struct Connection {
+    /// As in [`ConnectionSettings`].
+    address: String,
     /// Exactly one of these two is set.
     dial: Option<Dial>,
     socket: Option<Socket>,
@@ -115,6 +118,7 @@ impl Connection {
     pub fn new(settings: ConnectionSettings, waker: Waker) -> Connection {
         waker.wake_by_ref();
         Connection {
+            address: settings.address.clone(),
             socket: None,
             is_coalescing: false,
             node_id: settings.node_id,
@@ -129,6 +133,12 @@ impl Connection {
             capacity_bytes: settings.queue_capacity_bytes.max(MAX_REQUEST_BYTES),
             dial: Some(Dial(tokio::spawn(dial_node(settings)))),
         }
+    }
+
+    /// Makes later dials prefer the other IP addresses of the host name. Returns whether it has any.
+    pub fn demote_address(&self) -> bool {
+        let remote_address = self.socket.as_ref().and_then(|socket| socket.frames.get_remote_address().ok());
+        remote_address.is_some_and(|remote_address| demote_address(&self.address, remote_address))
     }
 
     /// See [`crate::ClientCore::should_coalesce_packets`].

@@ -44,6 +44,13 @@ impl Connections {
         self.connections.remove(&id);
     }
 
+    /// See [`crate::Effect::ChangeAddress`].
+    pub fn change_address(&mut self, now: Now, core: &mut ClientCore, id: ConnectionId) {
+        if self.connections.get(&id).is_some_and(|connection| connection.demote_address()) {
+            self.end_connection(now, core, id, Disconnect::Lost);
+        }
+    }
+
     /// See [`Connection::queue_request`] for `is_concurrent`.
     pub fn send_request(
         &mut self,

@@ -269,6 +269,9 @@ impl Driver {
                 );
             }
             Effect::Close { connection } => self.connections.close_connection(connection),
+            Effect::ChangeAddress { connection } => {
+                self.connections.change_address(now, &mut self.core, connection)
+            }
             Effect::Finished { operation, result, attempts } => {
                 let recipient = self
                     .recipients

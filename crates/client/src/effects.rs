@@ -37,6 +37,11 @@ pub enum Effect {
     Close {
         connection: ConnectionId,
     },
+    /// The proxy at this connection refuses operations. If its host name has another IP address, the host ends the
+    /// connection with [`Disconnect::Lost`], and prefers that address for the next dial.
+    ChangeAddress {
+        connection: ConnectionId,
+    },
     /// Emitted exactly once per submitted operation.
     Finished {
         operation: OperationId,

@@ -209,6 +209,7 @@ impl World {
                 }
             }
             Effect::Close { connection } => drop(state.connections.remove(&connection)),
+            Effect::ChangeAddress { .. } => {}
             Effect::Finished { operation, result, attempts } => {
                 let node = state.host;
                 match state.callers.remove(&operation).expect("an operation finishes once") {

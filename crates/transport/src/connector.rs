@@ -54,6 +54,16 @@ pub async fn connect_addresses(mut addresses: Vec<SocketAddr>) -> io::Result<Tcp
     }
 }
 
+/// Puts `remote_address` last in later dials. Returns whether `address`, a `host:port`, is known to resolve to another.
+pub fn demote_address(address: &str, remote_address: SocketAddr) -> bool {
+    let has_alternative = crate::find_cached_addresses(address)
+        .is_ok_and(|addresses| addresses.iter().any(|&other| other != remote_address));
+    if has_alternative {
+        record_attempt(remote_address);
+    }
+    has_alternative
+}
+
 fn record_attempt(address: SocketAddr) {
     UNCONFIRMED_ATTEMPTS.lock().expect("no holder panics").insert(address, Instant::now());
 }
@@ -95,6 +105,18 @@ mod tests {
         for _ in 0..2 {
             assert_eq!(connect_and_get_peer(&addresses).await, addresses[1]);
             record_handshake(addresses[1]);
+        }
+    }
+
+    #[tokio::test]
+    async fn leave_demoted_address_only_if_name_has_another() {
+        let refusing = TcpListener::bind("127.0.0.4:0").await.unwrap();
+        let live = TcpListener::bind("127.0.0.4:0").await.unwrap();
+        let addresses = [refusing.local_addr().unwrap(), live.local_addr().unwrap()];
+        for (index, address) in addresses.into_iter().enumerate() {
+            assert_eq!(demote_address(&address.to_string(), addresses[0]), index == 1);
+            assert_eq!(connect_and_get_peer(&addresses).await, address);
+            record_handshake(address);
         }
     }
 }

@@ -88,6 +88,10 @@ impl FrameSocket {
         crate::connection::set_user_timeout(&self.socket, user_timeout)
     }
 
+    pub fn get_remote_address(&self) -> std::io::Result<std::net::SocketAddr> {
+        self.socket.peer_addr()
+    }
+
     /// Turns Nagle's algorithm on or off. It fails only for a broken socket, which the next write reports.
     pub fn set_coalescing(&self, is_coalescing: bool) {
         _ = self.socket.set_nodelay(!is_coalescing);

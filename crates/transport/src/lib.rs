@@ -24,7 +24,7 @@ pub use connection::{
     Connection, DialOptions, ReadHalf, Stream, WriteHalf, accept, accept_frame_socket, accept_proxy_caller,
     accept_stream, dial, dial_frame_socket, dial_stream,
 };
-pub use connector::connect_addresses;
+pub use connector::{connect_addresses, demote_address};
 pub use error::TransportError;
 pub use frame_reader::FrameReader;
 pub use frame_socket::{FrameSocket, Received, SocketBuffers};

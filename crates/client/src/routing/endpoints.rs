@@ -5,16 +5,20 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use zonemeta_protocol::{ErrorCode, MonotonicTime, Reply};
+use zonemeta_protocol::{ErrorCode, MonotonicTime, Operation, Reply, RequestBody};
 
+use super::call::CallRequest;
 use super::copies::RequestCopy;
 use super::router::Router;
+use crate::effects::{ConnectionId, Effect};
 use crate::keys::{CallKey, PeerIndex, RouteKey};
 
 const PINGS_PER_ROUND: usize = 3;
 /// Rounds are spaced by half of the time since the latest suspicion began, within these limits.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// Limits the dials of a client whose proxies all refuse.
+const MAX_ADDRESS_CHANGE_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Router {
     fn list_endpoints(&self) -> Vec<PeerIndex> {
@@ -99,6 +103,26 @@ impl Router {
         }
     }
 
+    /// Call after each refusal, because one host name can stand for several proxies. The changes back off, in case all refuse.
+    pub(super) fn change_proxy_address(&mut self, proxy: PeerIndex, connection: ConnectionId) {
+        let now = self.get_time();
+        let (refused_since, due_at) = (self.peers[proxy].address_change_times)
+            .filter(|&(_, due_at)| now < due_at + MAX_ADDRESS_CHANGE_INTERVAL)
+            .unwrap_or((now, now));
+        if now < due_at {
+            return;
+        }
+        let interval = ((now - refused_since) / 2).clamp(MIN_ROUND_INTERVAL, MAX_ADDRESS_CHANGE_INTERVAL);
+        self.peers[proxy].address_change_times = Some((refused_since, now + interval));
+        if !self
+            .copies
+            .iter_peer_copies(proxy)
+            .any(|(_, copy)| needs_connection(&self.calls[copy.call].request))
+        {
+            self.core_context.effects.push_back(Effect::ChangeAddress { connection });
+        }
+    }
+
     /// Leaves a proxy at which an operation has failed. It may be cut off from that shard, or its own path congested.
     pub(super) fn check_proxy_reply(&mut self, copy: RequestCopy, reply: &Reply) {
         if let Reply::Executed(result) = reply
@@ -108,4 +132,17 @@ impl Router {
             self.leave_proxy(copy.peer);
         }
     }
+}
+
+/// Whether `request` must not be repeated on a new connection: a proxy that refuses other operations still serves an
+/// operator's command, and a bucket's creation or deletion would have an unknown outcome.
+fn needs_connection(request: &CallRequest) -> bool {
+    matches!(request, CallRequest::Forwarded(0, RequestBody::Execute(encoded)) if matches!(
+        encoded.decode_operation(),
+        Ok(Operation::GetStatus
+            | Operation::CallNode { .. }
+            | Operation::CallShard { .. }
+            | Operation::CreateBucket { .. }
+            | Operation::DeleteBucket { .. })
+    ))
 }

@@ -62,6 +62,7 @@ impl Router {
         }
         let is_redirect =
             matches!(response.result, Err(Rejection::NotLeader { .. } | Rejection::WrongShard(_)));
+        let is_refusal = self.is_proxied() && response.result.as_ref().err() == Some(&PROXY_REFUSAL);
         match (copy, response.result) {
             (Some(copy), _) if copy.is_probe && !is_redirect => {
                 self.record_service(copy, is_from_leader);
@@ -76,6 +77,9 @@ impl Router {
                 self.repeat_proxy_calls(peer)
             }
             (None, _) => {}
+        }
+        if is_refusal {
+            self.change_proxy_address(peer, connection);
         }
         self.resume_peer_waiters(peer);
     }

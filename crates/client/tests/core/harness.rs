@@ -47,6 +47,8 @@ pub struct Harness {
     pub silent_nodes: BTreeSet<u16>,
     /// These reject pings.
     pub cut_off_proxies: BTreeSet<u16>,
+    /// The proxies to which every endpoint's name resolves, in order of preference, if there are several.
+    pub resolved_proxies: VecDeque<u16>,
     /// Reported with every answer.
     pub congested_node: Option<NodeId>,
     pub requests: VecDeque<Sent>,
@@ -63,6 +65,7 @@ impl Harness {
             now_ms: 1000,
             silent_nodes: BTreeSet::new(),
             cut_off_proxies: BTreeSet::new(),
+            resolved_proxies: VecDeque::new(),
             congested_node: None,
             requests: VecDeque::new(),
             results: VecDeque::new(),
@@ -219,9 +222,15 @@ impl Harness {
                 Effect::Connect { connection, node, address } => {
                     let seed_number =
                         address.strip_prefix("endpoint:").map_or(0, |port| port.parse().unwrap());
+                    let seed_number = self.resolved_proxies.front().copied().unwrap_or(seed_number);
                     self.connections.insert(connection, node.map_or(seed_number, |node| node.id.0));
                 }
                 Effect::Close { connection } => drop(self.connections.remove(&connection)),
+                Effect::ChangeAddress { .. } if self.resolved_proxies.is_empty() => {}
+                Effect::ChangeAddress { connection } => {
+                    self.resolved_proxies.rotate_left(1);
+                    self.core.handle_disconnect(self.get_now(), connection, Disconnect::Lost);
+                }
                 Effect::Finished { result, attempts, .. } => self.results.push_back((result, attempts)),
                 Effect::Send { connection, mut request } => {
                     let is_relayed = matches!(request.body, RequestBody::Relay(..));

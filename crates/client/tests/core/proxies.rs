@@ -220,3 +220,48 @@ fn bound_the_outage_of_each_key_behind_a_proxy_that_answers_in_batches() {
     );
     assert!(max_outage_ms < 10_000, "a key got nothing through for {max_outage_ms} ms");
 }
+
+/// Returns a client whose only endpoint resolves to three proxies. It is connected to the first.
+fn connect_name(cut_off_proxies: &[u16]) -> Harness {
+    let mut harness = connect_proxies(1);
+    harness.resolved_proxies.extend(1..=3);
+    harness.cut_off_proxies.extend(cut_off_proxies);
+    harness
+}
+
+#[test]
+fn leave_cut_off_addresses_of_one_name() {
+    let mut harness = connect_name(&[1, 2]);
+    harness.submit(build_get());
+    serve_get(&mut harness, 3);
+}
+
+#[test]
+fn repeat_unanswered_call_at_next_address_of_one_name() {
+    let mut harness = connect_name(&[1]);
+    harness.submit(build_get());
+    harness.take_request(1);
+    serve_get(&mut harness, 2);
+}
+
+#[test]
+fn limit_dials_while_all_addresses_of_one_name_refuse() {
+    let mut harness = connect_name(&[1, 2, 3]);
+    for _ in 0..2_000 {
+        harness.submit(build_get());
+        harness.answer_in_rounds(|_| Err(PROXY_REFUSAL));
+        harness.advance_time(10);
+    }
+    let dial_count = harness.connections.len();
+    assert!((10..=25).contains(&dial_count), "dial_count is {dial_count} after 20 s");
+}
+
+#[test]
+fn keep_connection_of_command_while_all_addresses_of_one_name_refuse() {
+    let mut harness = connect_name(&[1, 2, 3]);
+    harness.submit(Operation::GetStatus);
+    harness.take_request(1);
+    harness.advance_time(4_000);
+    harness.assert_idle();
+    assert_eq!(harness.resolved_proxies[0], 1);
+}
