@@ -10,7 +10,9 @@ at its end. Without it, the command exited with 0, and had not checked the new b
 **Fix.** Each write carries the `creation_token` of the checked bucket (`Operation::WriteToBucket`). The client, or the proxy, treats every other bucket of the name as absent,
 and the import stops with exit code 3. Nodes are unchanged, so this holds at cluster version 5 too.
 
-**Elsewhere.** `export` reads by name, but compares the bucket [after each page](export-of-recreated-bucket.md) and before it writes that page.
+**Elsewhere.** `--start-line` skipped the check of the `bucket` line, so a continued import put several versions of a key into a successor without versioning, where all but
+the latest are lost. It now checks the versioning at the bucket's first object (`refuse_to_continue_an_import_in_a_bucket_with_other_versioning`).
+`export` reads by name, but compares the bucket [after each page](export-of-recreated-bucket.md) and before it writes that page.
 
 **Rejected.** Bucket IDs can repeat after two recoveries. Falling back to a write by name at a proxy of 0.2.0 would keep the bug without a warning.
 

@@ -12,7 +12,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use zonemeta_client::{Client, Completion, Options};
 use zonemeta_protocol::limits::{MAX_RESTORED_VERSION_FLOOR, validate_range};
-use zonemeta_protocol::{BucketOptions, Error, ErrorCode, Mutation, Operation, Output, WriteTarget};
+use zonemeta_protocol::{
+    BucketInfo, BucketOptions, Error, ErrorCode, Mutation, Operation, Output, WriteTarget,
+};
 
 use super::format::{Bucket, Line, LineReader, Object};
 use super::progress::Progress;
@@ -65,6 +67,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         )
         .await?,
         creation_tokens: HashMap::new(),
+        skipped_versioning: HashMap::new(),
         current_bucket,
         sender,
         completions,
@@ -133,6 +136,8 @@ struct Importer {
     filter: Option<RangeFilter>,
     /// Without a `filter`, the bucket that each name had at its `bucket` line, or else at its first object.
     creation_tokens: HashMap<String, u64>,
+    /// The `versioning` of each `bucket` line before `--start-line`. The name may have another bucket by now.
+    skipped_versioning: HashMap<String, bool>,
     /// That of the latest `object` line.
     current_bucket: watch::Sender<String>,
     sender: mpsc::UnboundedSender<Completion>,
@@ -168,6 +173,10 @@ impl Importer {
                 filter.record_bucket(bucket);
             }
             match line {
+                Line::Bucket(bucket) if line_number < arguments.start_line => {
+                    self.skipped_versioning.insert(bucket.name, bucket.versioning);
+                    continue;
+                }
                 _ if line_number < arguments.start_line => continue,
                 Line::Header(_) | Line::End { .. } => {}
                 Line::Bucket(_) if self.filter.is_some() => {}
@@ -210,6 +219,9 @@ impl Importer {
         }
         if !self.creation_tokens.contains_key(name) {
             let bucket = Handle::current().block_on(fetch_bucket(&self.client, self.options, name))?;
+            if let Some(&versioning) = self.skipped_versioning.get(name) {
+                check_versioning(name, &bucket, versioning)?;
+            }
             self.creation_tokens.insert(name.clone(), bucket.creation_token);
         }
         Ok(Some(self.creation_tokens[name]))
@@ -334,6 +346,15 @@ fn add_line_context(line_number: u64, error: anyhow::Error) -> anyhow::Error {
     }
 }
 
+fn check_versioning(name: &str, bucket: &BucketInfo, versioning: bool) -> Result<()> {
+    ensure!(
+        bucket.is_versioned == versioning,
+        "bucket {name:?} exists with versioning={}; expected {versioning}",
+        bucket.is_versioned
+    );
+    Ok(())
+}
+
 /// Returns the `creation_token` of the bucket whose options it has checked.
 async fn create_bucket(
     client: &Client,
@@ -356,11 +377,7 @@ async fn create_bucket(
         }
         Err(error) => return Err(error.into()),
     };
-    ensure!(
-        existing.is_versioned == versioning,
-        "bucket {name:?} exists with versioning={}; expected {versioning}",
-        existing.is_versioned
-    );
+    check_versioning(&name, &existing, versioning)?;
     if existing.version_base < version_floor {
         print_notice(format_args!(
             "Bucket {name} exists with a lower version_floor, so keys that the file lacks keep this cluster's versions."

@@ -382,6 +382,17 @@ fn import_no_object_through_proxy_into_bucket_that_is_recreated_meanwhile() {
     check_recreation_during_import(&cluster, command, FULL_RANGE_OPTIONS);
 }
 
+/// Without versioning, the second version would make the bytes of the first garbage.
+#[test]
+fn refuse_to_continue_an_import_in_a_bucket_with_other_versioning() {
+    let cluster = get_shared_cluster();
+    let bucket = cluster.connect_http(0).create_bucket();
+    let line = json!({"bucket": {"name": bucket, "versioning": true}});
+    let text = format!("{line}\n{}{}", format_object(&bucket, "key", 1), format_object(&bucket, "key", 2));
+    import_text(&cluster, text, "--start-line 2").expect_failure(1, "exists with versioning=false");
+    cluster.connect_http(0).get_object(&bucket, "key").expect_error(404, "no_such_key");
+}
+
 #[test]
 fn export_format_1_before_upgrade_and_require_decision_for_its_range() {
     let cluster = start_cluster_at_version_5();
