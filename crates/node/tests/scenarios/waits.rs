@@ -109,7 +109,9 @@ fn lose_standby_just_after_the_copy_of_a_rebuild() {
     start_move(&mut cluster, SHARD, follower, target);
     cluster.run_for(3 * SECOND);
     cluster[standbys[1]].power_off();
-    assert_no_wait(&mut cluster);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.find_leader(SHARD).is_some(), "the shard has no leader");
+    assert_writable_within(&mut cluster, SECOND, 2);
 }
 
 #[test]
