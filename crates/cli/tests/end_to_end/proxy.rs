@@ -1,6 +1,7 @@
 //! `zonemeta proxy`.
 
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
@@ -170,6 +171,38 @@ fn serve_http_through_hung_zone_and_become_unready_without_nodes() {
     cluster.kill_node(2);
     proxy.wait_for_health(503);
     assert_eq!(proxy.process.stop_with_signal(Signal::TERM).code(), Some(0));
+}
+
+/// A node stops with the same code.
+#[test]
+fn answer_started_request_and_send_goaway_before_exit() {
+    const GOAWAY: u8 = 7;
+    const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
+    let cluster = get_shared_cluster();
+    let mut proxy = Proxy::start(&cluster);
+    let connect_stream = || TcpStream::connect(&proxy.http_address);
+    let (mut http1, mut http2) = (connect_stream().unwrap(), connect_stream().unwrap());
+    let headers = "Host: localhost\r\nExpect: 100-continue\r\nContent-Length: 2";
+    write!(http1, "POST /v1/put_object HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+    http1.read_exact(&mut [0; CONTINUE.len()]).unwrap();
+    http2.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").unwrap();
+    let mut read_frame_type = || {
+        let mut header = [0; 9];
+        http2.read_exact(&mut header).expect("GOAWAY precedes the end of the stream");
+        http2.read_exact(&mut vec![0; usize::from(u16::from_be_bytes([header[1], header[2]]))]).unwrap();
+        header[3]
+    };
+    read_frame_type();
+
+    send_signal(proxy.process.0.id(), Signal::TERM);
+    while read_frame_type() != GOAWAY {}
+    // The answer to an invalid body does not depend on the speed of the cluster.
+    http1.write_all(b"{}").unwrap();
+    let mut response = String::new();
+    http1.read_to_string(&mut response).unwrap();
+    assert!(response.contains("invalid_argument"), "{response}");
+    // `http2` stays open, and does not keep the process.
+    assert!(wait_until(|| proxy.process.0.try_wait().unwrap().ok_or("still running".into())).success());
 }
 
 #[test]

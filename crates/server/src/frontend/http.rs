@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 use std::os::fd::{AsRawFd, RawFd};
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -11,13 +12,15 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Router, middleware};
-use futures_util::TryFutureExt;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryFutureExt};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
+use tokio::sync::watch;
 use zonemeta_client::Client;
 use zonemeta_http::{Connection, MetadataService, ResponseFuture};
 use zonemeta_transport::{Stream, accept_stream};
@@ -29,6 +32,9 @@ use crate::network::listener::AcceptedSocket;
 /// Also closes an idle HTTP/1 connection, and is the interval of pings on an idle HTTP/2 connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a stopping process waits for its connections. A stream such as gRPC's `Health.Watch` never ends.
+/// A node must exit within the 3 s after its departure during which its peers keep their links suspended.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Limits the request line and headers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// Enough for one connection to overload a thread. Its calls then get `retry_later`, and do not wait at the caller.
@@ -39,6 +45,20 @@ const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// The HTTP and gRPC requests that all frontend threads have answered with `retry_later`.
 static HTTP_REJECTIONS: LazyLock<Counter> = LazyLock::new(Counter::default);
+
+/// Whether the process is about to exit. Each connection holds a receiver until it is closed.
+static IS_CLOSING: LazyLock<watch::Sender<bool>> = LazyLock::new(watch::Sender::default);
+
+/// Closes the listener, and each connection once it has answered its requests. HTTP/2 callers get `GOAWAY`, and send
+/// their next calls elsewhere.
+pub(crate) async fn close_http_connections() {
+    IS_CLOSING.send_replace(true);
+    _ = tokio::time::timeout(CLOSE_TIMEOUT, IS_CLOSING.closed()).await;
+}
+
+async fn wait_for_closing() {
+    _ = IS_CLOSING.subscribe().wait_for(|is_closing| *is_closing).await;
+}
 
 /// Returns the counter of the whole process, after adding it to `registry`.
 pub(crate) fn register_http_rejections(registry: &mut Registry) -> Counter {
@@ -72,8 +92,12 @@ impl Frontend {
             .with_state(process)
             .merge(api_router);
         let frontend = self.clone();
-        self.serve_listener(listener, move |socket, client| {
+        let accepting = self.serve_listener(listener, move |socket, client| {
             frontend.clone().serve_http_connection(socket, client, router.clone(), grpc)
+        });
+        tokio::spawn(async move {
+            wait_for_closing().await;
+            accepting.abort();
         });
         Ok(())
     }
@@ -89,6 +113,7 @@ impl Frontend {
         let admission =
             self.admit_connection(socket, |socket| accept_stream(socket, self.get_tls()), Stream::get_role);
         let Some((stream, _permit)) = admission.await else { return };
+        let _exit_guard = IS_CLOSING.subscribe();
         // A request that outlives `descriptor` has no caller, so its delay does not matter.
         let connection = Arc::new(Connection::new(
             client,
@@ -115,7 +140,17 @@ impl Frontend {
         });
         let stream = ChunkedStream::new(stream.read_half, stream.write_half);
         let builder = configure_connection(stream.clone());
-        let serving = builder.serve_connection(TokioIo::new(stream.clone()), service);
+        let serving = async {
+            let mut serving = pin!(builder.serve_connection(TokioIo::new(stream.clone()), service));
+            // The set polls its future only after a wakeup. Each poll takes a lock that all threads share.
+            let mut closing = FuturesUnordered::from_iter([wait_for_closing()]);
+            tokio::select! {
+                biased;
+                result = &mut serving => return result,
+                _ = closing.next() => serving.as_mut().graceful_shutdown(),
+            }
+            serving.await
+        };
         let send_timeout = connection.wait_for_send_timeout(zonemeta_http::are_budgets_short, || {
             read_tcp_info(descriptor).tcpi_bytes_acked
         });

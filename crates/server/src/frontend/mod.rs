@@ -14,11 +14,12 @@ use std::sync::Arc;
 
 use prometheus_client::metrics::counter::Counter;
 use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
 use zonemeta_client::{Client, ClientConfig};
 use zonemeta_transport::{Role, TlsContext, TransportError};
 
 pub(crate) use self::backlog::RequestWeight;
-pub(crate) use self::http::{Monitored, register_http_rejections};
+pub(crate) use self::http::{Monitored, close_http_connections, register_http_rejections};
 pub(crate) use self::node::start_node_frontend;
 use crate::lifecycle::process::{build_runtime, exit_with_error, spawn_thread};
 use crate::monitoring::log_limiter::LogLimiter;
@@ -90,11 +91,12 @@ impl Frontend {
     }
 
     /// Runs `serve_connection` for each connection to `listener`, on the thread that has the fewest of them.
+    /// Aborting the returned task closes `listener`.
     pub fn serve_listener<F: Future<Output = ()> + Send + 'static>(
         self: &Arc<Self>,
         listener: TcpListener,
         serve_connection: impl Fn(AcceptedSocket, Client) -> F + Send + Sync + 'static,
-    ) {
+    ) -> JoinHandle<()> {
         let frontend = self.clone();
         // Each connection holds a clone of its thread's token.
         let tokens: Vec<_> = self.threads.iter().map(|_| Arc::new(())).collect();
@@ -110,7 +112,7 @@ impl Frontend {
         };
         self.threads[0].runtime.spawn(async move {
             accept_sockets(&listener, assign_socket).await.unwrap_or_else(|error| exit_with_error(error))
-        });
+        })
     }
 
     /// Returns the result of `handshake`, and the connection's share of `max_connection_count`.

@@ -11,11 +11,12 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use zonemeta_liveness::HEARTBEAT_INTERVAL;
 
+use crate::frontend::close_http_connections;
 use crate::host::ProcessState;
 
 /// A worker transfers ten leaders per second, and leads 24 shards after a zone loss.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
-/// How long a drained node keeps redirecting clients and finishing HTTP requests.
+/// How long a drained node keeps redirecting clients.
 const REDIRECT_TIME: Duration = Duration::from_millis(200);
 /// Bounds the report of a panic, which blocks while standard error does.
 const PANIC_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -26,7 +27,7 @@ static PANIC: Once = Once::new();
 /// Makes a panic in any thread or task abort the process, and SIGTERM and SIGINT end it.
 ///
 /// Everything that a node has acknowledged is durable, so an exit is safe at any time. The first signal runs
-/// `drain`, which spares clients a failover. A second one ends it at once.
+/// `drain`, which spares clients a failover, and then finishes the HTTP requests. A second one ends it at once.
 pub(crate) fn install_handlers(drain: impl Future<Output = ()> + Send + 'static) -> anyhow::Result<()> {
     start_restart_thread()?;
     spawn_thread("panic-timeout".into(), || {
@@ -58,7 +59,10 @@ pub(crate) fn install_handlers(drain: impl Future<Output = ()> + Send + 'static)
             tracing::info!("stopping on a signal");
             tokio::select! {
                 () = receive_signal() => {}
-                _ = tokio::time::timeout(DRAIN_TIMEOUT, drain) => {}
+                _ = tokio::time::timeout(DRAIN_TIMEOUT, async {
+                    drain.await;
+                    close_http_connections().await;
+                }) => {}
             }
         });
         exit_process(0)
