@@ -16,10 +16,4 @@ The first fix needs the second, because it makes more results old.
 
 ## What remains
 
-A process that starts while lookups take 5 s needs two in a row: its endpoints, then the nodes of the map. A new client or proxy
-failed calls for 10.7 s, and a command with the default timeout fails if its leader is not an endpoint. Only a cache outside the process
-avoids that. An idle client still dials an old address if the refresh takes over 50 ms.
-
-`tools/known_issues/faults/start_with_slow_resolver.py` shows the two lookups, and passes with `options timeout:1` in `resolv.conf`.
-No fix was tried. The second name is unknown until the first lookup ends, so one would need IP addresses in the map, which are wrong
-behind a split-horizon name server, or a resolver other than the system's.
+An idle client still dials an old address if the refresh takes over 50 ms. A process that starts while lookups are slow has [its own fix](start-with-silent-name-server.md).

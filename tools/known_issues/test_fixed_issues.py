@@ -29,3 +29,7 @@ def test_accept_puts_during_row_repair_on_half_full_disk():
 
 def test_accept_puts_after_zone_loss_beside_node_that_had_no_space_for_its_repair():
     check_script("storage/zone_loss_beside_full_voter")
+
+
+def test_start_with_slow_resolver():
+    check_script("faults/start_with_slow_resolver")

@@ -17,7 +17,6 @@ from conftest import PROGRAM_DIRECTORY
 SCRIPT_NAMES = [
     "faults/restart_with_zone_loss",
     "faults/rate_limit_near_load",
-    "faults/start_with_slow_resolver",
     "storage/deletes_free_no_space",
 ]
 TIMEOUT_S = 300

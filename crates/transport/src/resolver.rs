@@ -2,11 +2,13 @@
 //!
 //! The system's resolver takes 5 s or more when its first server is in a lost zone, which is longer than any dial
 //! lasts. A lookup therefore runs on a thread of its own and outlives its caller. A name that has resolved once is
-//! answered without a long wait while it is refreshed, and keeps its addresses if the refresh fails.
+//! answered without a long wait while it is refreshed, and keeps its addresses if the refresh fails. A name that has
+//! not gets a second, hedged lookup, which passes a silent server sooner.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -17,8 +19,9 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Only a use refreshes a name, so its addresses can be of any age. This is far less than a client waits for a dial.
 const MAX_REFRESH_WAIT: Duration = Duration::from_millis(50);
+const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const PREFETCH_CONCURRENCY: usize = 32;
-/// Each name has at most one lookup, so this bounds the threads too. It is twice the largest cluster.
+/// Each name has at most one lookup and its hedge, so this bounds the threads too. It is twice the largest cluster.
 const MAX_NAME_COUNT: usize = 2 * zonemeta_protocol::MAX_NODE_COUNT;
 
 static RESOLVER: Resolver = Resolver::new(|host| Ok((host, 0).to_socket_addrs()?.map(|a| a.ip()).collect()));
@@ -54,23 +57,28 @@ struct Resolution {
 }
 
 impl Resolution {
+    fn has_addresses(&self) -> bool {
+        matches!(self.result, Some(Ok(_)))
+    }
+
     fn finish_lookup(&mut self, result: io::Result<Vec<IpAddr>>) {
-        if result.is_ok() || !matches!(self.result, Some(Ok(_))) {
+        if result.is_ok() || !self.has_addresses() {
             self.result = Some(result.map_err(|error| error.to_string()));
         }
-        let interval = if matches!(self.result, Some(Ok(_))) { REFRESH_INTERVAL } else { RETRY_INTERVAL };
+        let interval = if self.has_addresses() { REFRESH_INTERVAL } else { RETRY_INTERVAL };
         (self.is_running, self.refresh_at) = (false, Some(Instant::now() + interval));
     }
 }
 
 struct Resolver {
     look_up_host: fn(&str) -> io::Result<Vec<IpAddr>>,
+    hedge_delay: Duration,
     resolutions: Mutex<BTreeMap<String, Arc<watch::Sender<Resolution>>>>,
 }
 
 impl Resolver {
     const fn new(look_up_host: fn(&str) -> io::Result<Vec<IpAddr>>) -> Resolver {
-        Resolver { look_up_host, resolutions: Mutex::new(BTreeMap::new()) }
+        Resolver { look_up_host, hedge_delay: HEDGE_DELAY, resolutions: Mutex::new(BTreeMap::new()) }
     }
 
     async fn resolve_address(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
@@ -112,7 +120,18 @@ impl Resolver {
         });
         if is_due {
             let (sender, host, look_up_host) = (resolution.clone(), host.to_owned(), self.look_up_host);
+            let hedge_delay = self.hedge_delay;
             let run_lookup = move || {
+                let (_lookup_guard, lookup_end) = channel::<()>();
+                if !sender.borrow().has_addresses() {
+                    let (sender, host) = (sender.clone(), host.clone());
+                    let run_hedge = move || {
+                        if lookup_end.recv_timeout(hedge_delay) == Err(RecvTimeoutError::Timeout) {
+                            hedge_lookup(|| look_up_host(&host), &sender);
+                        }
+                    };
+                    _ = std::thread::Builder::new().name("resolver".into()).spawn(run_hedge);
+                }
                 let result = look_up_host(&host);
                 sender.send_modify(|state| state.finish_lookup(result));
             };
@@ -122,6 +141,45 @@ impl Resolver {
         }
         resolution
     }
+}
+
+/// Repeats a lookup that is still running, with a short timeout per name server. Only a success
+/// counts, because the first lookup may still get an answer from a slow server.
+fn hedge_lookup(
+    look_up_host: impl FnOnce() -> io::Result<Vec<IpAddr>>,
+    resolution: &watch::Sender<Resolution>,
+) {
+    if shorten_name_server_timeout()
+        && let Ok(ips) = look_up_host()
+    {
+        resolution.send_modify(|state| {
+            if !state.has_addresses() {
+                state.result = Some(Ok(ips));
+            }
+        });
+    }
+}
+
+/// Has the effect of `options timeout:1` in `resolv.conf`, on the current thread only. Returns whether it succeeded.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn shorten_name_server_timeout() -> bool {
+    unsafe extern "C" {
+        /// Returns the thread's `_res` of resolver(3). Its first field is `retrans`, the timeout in seconds.
+        fn __res_state() -> *mut libc::c_int;
+    }
+    // SAFETY: `_res` is thread-local, and applications may change `retrans` after `res_init`.
+    unsafe {
+        let is_initialized = libc::res_init() == 0;
+        if is_initialized {
+            *__res_state() = 1;
+        }
+        is_initialized
+    }
+}
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+fn shorten_name_server_timeout() -> bool {
+    false
 }
 
 fn split_address(address: &str) -> io::Result<(&str, u16)> {
@@ -139,13 +197,14 @@ mod tests {
     async fn finish_lookup_of_cancelled_caller_and_keep_it_while_refresh_hangs_or_fails() {
         static LOOKUP_END: Barrier = Barrier::new(2);
         static LOOKUP_COUNT: AtomicUsize = AtomicUsize::new(0);
-        let resolver = Resolver::new(|_| {
+        let mut resolver = Resolver::new(|_| {
             LOOKUP_END.wait();
             match LOOKUP_COUNT.fetch_add(1, Ordering::SeqCst) {
                 0 => Ok(vec![[192, 0, 2, 1].into()]),
                 _ => Err(io::Error::other("no server")),
             }
         });
+        resolver.hedge_delay = Duration::MAX;
         for _ in 0..3 {
             let resolution = resolver.resolve_address("db.test:1");
             tokio::time::timeout(Duration::from_millis(10), resolution).await.unwrap_err();
@@ -161,6 +220,24 @@ mod tests {
         resolution.subscribe().wait_for(|state| !state.is_running).await.unwrap();
         assert_eq!(LOOKUP_COUNT.load(Ordering::SeqCst), 2);
         assert_eq!(resolver.find_cached_addresses("db.test:2").unwrap(), expected);
+    }
+
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[tokio::test]
+    async fn use_only_success_of_hedged_lookup() {
+        static LOOKUP_COUNT: AtomicUsize = AtomicUsize::new(0);
+        let resolver = Resolver::new(|_| match LOOKUP_COUNT.fetch_add(1, Ordering::SeqCst) {
+            0 => loop {
+                std::thread::park();
+            },
+            _ => Ok(vec![[192, 0, 2, 1].into()]),
+        });
+        let resolution = tokio::time::timeout(Duration::from_secs(60), resolver.resolve_address("db.test:1"));
+        assert_eq!(resolution.await.unwrap().unwrap(), ["192.0.2.1:1".parse().unwrap()]);
+
+        let resolution = watch::Sender::default();
+        hedge_lookup(|| Err(io::Error::other("no server")), &resolution);
+        assert!(resolution.borrow().result.is_none());
     }
 
     #[tokio::test(start_paused = true)]

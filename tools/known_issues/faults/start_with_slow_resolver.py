@@ -1,6 +1,6 @@
-"""A command that starts while the first name server is silent needs two lookups in a row, and times out.
+"""A command that starts while the first name server is silent needs two lookups in a row, and must not time out.
 
---control gives the resolver a timeout of 1 s in place of its default of 5 s.
+--control gives the resolver a timeout of 1 s in place of 30 s, which stands for the default of 5 s on a busy machine.
 """
 
 import contextlib
@@ -59,9 +59,9 @@ def main(is_control):
         commands = [f"{program} put photos k{index} --size 1 --checksum 01" for index in range(KEY_COUNT)]
         for command in commands:
             run(f"{command} --timeout 60s")
-        options = "options timeout:1\n" if is_control else ""
+        options = f"options timeout:{1 if is_control else 30}\n"
         resolver_file.write_text(f"nameserver {SILENT_SERVER}\nnameserver {LIVE_SERVER}\n{options}")
-        puts = [subprocess.Popen(command.split(), stdout=subprocess.DEVNULL) for command in commands]
+        puts = [subprocess.Popen(f"{command} --timeout 25s".split(), stdout=subprocess.DEVNULL) for command in commands]
         failure_count = sum(put.wait() != 0 for put in puts)
         return failure_count == 0, f"{failure_count} of {KEY_COUNT} commands failed"
 
