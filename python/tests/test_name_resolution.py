@@ -97,3 +97,31 @@ def test_leave_the_first_address_of_a_host_when_it_fails(monkeypatch, state):
         now_s[0] += 1
         client.delete_object("photos", "key", request_id="id")
         assert ports == expected
+
+
+@pytest.mark.parametrize(("serving_port", "is_demoted"), [(1, False), (2, True)])
+def test_leave_a_cut_off_address_while_another_address_serves(monkeypatch, serving_port, is_demoted):
+    now_s, pools = [0.0], []
+
+    def answer_request(pool, *_arguments):
+        response = connection_pool.Response()
+        response.status, response.address = 200, ("127.0.0.1", serving_port)
+        response.body = b'{"version": 1, "request_id": "id"}'
+        now_s[0] += 1
+        if not pools:
+            pools.append(pool)
+            pool.resolver.resolve_host(TIMEOUT_S)
+            # The call of another thread, during the first attempt.
+            client.delete_object("photos", "key", request_id="id")
+            response.status, response.address = 503, ("127.0.0.1", 1)
+            response.body = b'{"error": {"code": "retry_later", "message": ""}}'
+        return response
+
+    addresses = [(*ADDRESSES[0][:-1], ("127.0.0.1", port)) for port in (1, 2)]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_arguments, **_options: addresses)
+    monkeypatch.setattr(Resolver, "prefetch_addresses", lambda _resolver: None)
+    monkeypatch.setattr(connection_pool.ConnectionPool, "post_request", answer_request)
+    monkeypatch.setattr(time, "monotonic", lambda: now_s[0])
+    client = zonemeta.Client(["nodes.invalid:1"])
+    client.delete_object("photos", "key", request_id="id")
+    assert pools[0].resolver.is_demoted(("127.0.0.1", 1)) == is_demoted

@@ -38,6 +38,20 @@ class Resolver:
         self._addresses: list[Address] = []
         # When each address last failed. The dictionary is replaced, never changed, so that threads need no lock.
         self._demoted_at: dict[SocketAddress, float] = {}
+        # When each address last served a request. It too is replaced, except to update an entry.
+        self._served_at: dict[SocketAddress, float] = {}
+
+    def record_service(self, address: SocketAddress, now: float) -> None:
+        if address not in (times := self._served_at):
+            current = [entry[-1] for entry in self._addresses]
+            self._served_at = {other: times[other] for other in current if other in times} | {address: now}
+        else:
+            times[address] = now
+
+    def record_unresponsive(self, address: SocketAddress, sent_at: float) -> None:
+        """Has no effect if `address` has served other requests since `sent_at`, and so only waits for a shard."""
+        if self._served_at.get(address, -math.inf) <= sent_at:
+            self.demote_address(address)
 
     def demote_address(self, address: SocketAddress) -> None:
         """Makes `address` the last choice. Otherwise a hung first address would hide all others of the host."""

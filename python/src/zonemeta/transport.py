@@ -85,11 +85,14 @@ class Transport:
         is_slow, is_unresponsive = now - sent_at >= min(timeout_s, connect_timeout_s) / 2, False
         if failure_count < len(results):
             self._selector.record_service(index, now)
+            if address is not None:
+                pool.resolver.record_service(address, now)
         # A node that is cut off answers only near the end of `timeout_s`.
         elif not has_response or now - sent_at >= timeout_s / 2:
             is_unresponsive = self._selector.record_unresponsive(index, sent_at, now)
-            if is_unresponsive and address is not None:
-                pool.resolver.demote_address(address)
+            # The other addresses of the host can keep the endpoint responsive.
+            if address is not None:
+                pool.resolver.record_unresponsive(address, sent_at)
         if failure_count > 0 and self._selector.leave_endpoint(index, now) and is_unresponsive and is_slow:
             self._start_health_checks(min(timeout_s, connect_timeout_s))
         return result
