@@ -27,6 +27,9 @@ use crate::session::Session;
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The wait for the reconciliation with the catalog, once the command has recovered all its shards.
 const RECONCILIATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node that has missed additions learns of them only from the added nodes. These count the controller as silent after 2 s,
+/// and then offer their registry to eight nodes in 8 s.
+const DISCOVERY_TIME: Duration = Duration::from_secs(12);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_SHARD_COUNT: usize = 8;
 const UPGRADE_NOTICE: &str = "\
@@ -59,6 +62,12 @@ type DeletionCache = OnceCell<Result<Vec<BucketDeletion>, Error>>;
 pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> Result<()> {
     if !arguments.announce_node.is_empty() {
         return announcement::announce_nodes(session, &arguments.announce_node).await;
+    }
+    if !arguments.dry_run && session.client.get_status().await?.controller.leader.is_none() {
+        print_notice(format_args!(
+            "The controller has no leader. Waiting {DISCOVERY_TIME:?} for nodes that the survivors may not know."
+        ));
+        tokio::time::sleep(DISCOVERY_TIME).await;
     }
     let (decisions, recovered_shards, has_catalog) =
         plan_shards(session, arguments.shard.map(ShardId)).await?;
@@ -177,11 +186,26 @@ async fn plan_shards(
     session: &Session,
     shard_id: Option<ShardId>,
 ) -> Result<(Vec<ShardDecision>, Vec<(ShardId, Position)>, bool)> {
-    // The status also opens the connections, a few at a time.
-    let node_ids = session.client.get_status().await?.nodes.iter().map(|node| node.id).collect();
     let call_node = async |node_id, body| call_node(session, node_id, body).await;
-    let mut planner = RecoveryPlanner::connect_nodes(call_node, node_ids).await?;
-    planner.merge_maps().await.map_err(anyhow::Error::msg)?;
+    let mut is_repetition = false;
+    let planner = loop {
+        // The status also opens the connections, a few at a time.
+        let node_ids = Vec::from_iter(session.client.get_status().await?.nodes.iter().map(|node| node.id));
+        let mut planner = RecoveryPlanner::connect_nodes(&call_node, node_ids.clone()).await?;
+        planner.merge_maps().await.map_err(anyhow::Error::msg)?;
+        let map = planner.get_map();
+        let Some(node) = map.nodes.iter().find(|node| !node_ids.contains(&node.id)) else { break planner };
+        // The client of a proxy has no map.
+        ensure!(
+            !is_repetition && session.client.get_map().is_some(),
+            "node {} at {:?} may have replicas, but the endpoint does not know it; repeat the command, with another \
+             node as --endpoint",
+            node.id,
+            node.address
+        );
+        session.client.merge_map(map.clone());
+        is_repetition = true;
+    };
     let shard_ids = shard_id.map_or_else(|| planner.list_leaderless_shards(), |shard_id| vec![shard_id]);
     let is_named = shard_id.is_some();
     let plan_shard = async |shard_id| match planner.plan_shard(shard_id).await {

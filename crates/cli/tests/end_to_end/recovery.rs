@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -15,7 +16,7 @@ use zonemeta_server::NodeConfig;
 use crate::cluster::DevCluster;
 use crate::compatibility::start_cluster_at_version_5;
 use crate::faults::BucketModel;
-use crate::http::{get_array, get_string};
+use crate::http::{HttpClient, get_array, get_string};
 use crate::process::{ChildGuard, CommandOutput, PROGRAM, TIMEOUT, build_command, send_signal, wait_until};
 
 /// A node that does not answer within the timeout counts as lost.
@@ -372,4 +373,33 @@ fn recover_from_survivor_that_missed_replacement_of_both_other_zones() {
     });
     recover_every_shard(&cluster);
     repeat_replacement(&mut cluster, [&nodes[0].1, &nodes[1].1], &mut model);
+}
+
+#[test]
+fn keep_writes_on_added_nodes_that_survivor_does_not_know_at_start_of_recovery() {
+    let mut cluster = DevCluster::start(3);
+    let mut model = BucketModel::create(&cluster.connect_http(0));
+    let nodes = replace_two_zones_without_first_node(&mut cluster);
+    let client = HttpClient::new(&format!("127.0.0.1:{}", cluster.ports.base_port + 17));
+    model.overwrite_keys(&client);
+    let signal_added_nodes =
+        |signal| nodes.iter().for_each(|(.., process)| send_signal(process.0.id(), signal));
+    signal_added_nodes(Signal::STOP);
+    cluster.restart_node(0);
+    for index in [1, 2] {
+        fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
+        cluster.restart_node(index);
+    }
+    wait_until(|| {
+        let output = run_recover(&cluster, &["--dry-run"]);
+        if output.stdout.contains("in the controller") { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    std::thread::scope(|scope| {
+        // The command either finds the quorums, or fails because the decommissioned nodes are running.
+        scope.spawn(|| run_recover(&cluster, &["--accept-data-loss"]));
+        std::thread::sleep(Duration::from_secs(1));
+        signal_added_nodes(Signal::CONT);
+    });
+    model.check_keys(&cluster.connect_http(0));
+    model.check_keys(&client);
 }

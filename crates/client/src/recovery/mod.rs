@@ -182,6 +182,11 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
                 self.map = map.clone();
             } else if map.version > self.map.version {
                 (self.map.version, self.map.nodes) = (map.version, map.nodes);
+            } else if map.version == self.map.version {
+                // A node keeps its map's version when it learns of nodes from a peer.
+                let unknown_nodes =
+                    map.nodes.into_iter().filter(|node| self.map.find_node(node.id).is_none());
+                self.map.insert_nodes(unknown_nodes.collect());
             }
             self.map.merge_descriptor(map.controller);
             self.map.merge_descriptors(map.shards);
@@ -198,6 +203,11 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             return Err("no node answers".into());
         }
         require_answers(live_ids, |id| self.node_ids.contains(id))
+    }
+
+    /// Returns the merge of the maps. The caller must have tried each of its nodes, because any may have a quorum.
+    pub fn get_map(&self) -> &ClusterMap {
+        &self.map
     }
 
     pub fn list_leaderless_shards(&self) -> Vec<ShardId> {
