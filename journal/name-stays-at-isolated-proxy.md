@@ -12,6 +12,18 @@ The interval between changes grows from 25 ms to 2 s. A connection stays while i
 In both variants of the tester's script, no call then failed from 10 s after the partition on.
 
 **Cost.** Calls in progress on the closed connection are repeated under their request IDs. While all proxies refuse, a busy client dials every 2 s.
-Only a refusal changes the address: a proxy that some shard still answers keeps its callers.
+A proxy that some shard still answers refuses nothing, and keeps its callers.
 
 **Tests.** `leave_cut_off_addresses_of_one_name`, the three tests after it, and `leave_demoted_address_only_if_name_has_another`.
+
+## A silent proxy
+
+**Found by** the same test. A running client with such a name needed 16 s to leave a proxy whose packets were dropped, and 32 s to leave a stopped one. By address, it needed under 1 s.
+
+**Cause.** A silent connection is replaced only after 15 s, and the next dial began at the same address, which had completed its handshake.
+
+**Fix.** Suspicion of a proxy changes the address too. So does each further 3 s of silence, even during a dial or a command. The tester's script then saw 0.6 and 0.7 s.
+
+**Cost.** With such a name, a proxy's pause of 250 ms costs each client a handshake, and repeats its calls, as it does with a list of addresses.
+
+**Tests.** `leave_silent_addresses_of_one_name` and `repeat_command_at_next_address_only_after_long_silence`.

@@ -14,7 +14,7 @@ use zonemeta_protocol::{
 };
 use zonemeta_transport::{
     DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, demote_address, dial_frame_socket,
-    encode_frame,
+    encode_frame, find_cached_addresses,
 };
 
 use crate::effects::Disconnect;
@@ -137,8 +137,14 @@ impl Connection {
 
     /// Makes later dials prefer the other IP addresses of the host name. Returns whether it has any.
     pub fn demote_address(&self) -> bool {
-        let remote_address = self.socket.as_ref().and_then(|socket| socket.frames.get_remote_address().ok());
-        remote_address.is_some_and(|remote_address| demote_address(&self.address, remote_address))
+        let Some(socket) = &self.socket else {
+            // An address is demoted until its handshake completes.
+            return find_cached_addresses(&self.address).is_ok_and(|addresses| addresses.len() > 1);
+        };
+        socket
+            .frames
+            .get_remote_address()
+            .is_ok_and(|remote_address| demote_address(&self.address, remote_address))
     }
 
     /// See [`crate::ClientCore::should_coalesce_packets`].

@@ -10,14 +10,14 @@ use zonemeta_protocol::{ErrorCode, MonotonicTime, Operation, Reply, RequestBody}
 use super::call::CallRequest;
 use super::copies::RequestCopy;
 use super::router::Router;
-use crate::effects::{ConnectionId, Effect};
+use crate::effects::Effect;
 use crate::keys::{CallKey, PeerIndex, RouteKey};
 
 const PINGS_PER_ROUND: usize = 3;
 /// Rounds are spaced by half of the time since the latest suspicion began, within these limits.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(1);
-/// Limits the dials of a client whose proxies all refuse.
+/// Limits the dials of a client whose proxies all fail.
 const MAX_ADDRESS_CHANGE_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Router {
@@ -103,21 +103,24 @@ impl Router {
         }
     }
 
-    /// Call after each refusal, because one host name can stand for several proxies. The changes back off, in case all refuse.
-    pub(super) fn change_proxy_address(&mut self, proxy: PeerIndex, connection: ConnectionId) {
+    /// Call when `proxy` refuses or is suspect, because one host name can stand for several proxies. The changes back off,
+    /// in case all fail. With `is_forced`, the change also interrupts the calls for which [`needs_connection`] holds.
+    pub(super) fn change_proxy_address(&mut self, proxy: PeerIndex, is_forced: bool) {
+        let Some(connection) = self.peers[proxy].connection.filter(|_| self.is_proxied()) else { return };
         let now = self.get_time();
-        let (refused_since, due_at) = (self.peers[proxy].address_change_times)
+        let (failing_since, due_at) = (self.peers[proxy].address_change_times)
             .filter(|&(_, due_at)| now < due_at + MAX_ADDRESS_CHANGE_INTERVAL)
             .unwrap_or((now, now));
         if now < due_at {
             return;
         }
-        let interval = ((now - refused_since) / 2).clamp(MIN_ROUND_INTERVAL, MAX_ADDRESS_CHANGE_INTERVAL);
-        self.peers[proxy].address_change_times = Some((refused_since, now + interval));
-        if !self
-            .copies
-            .iter_peer_copies(proxy)
-            .any(|(_, copy)| needs_connection(&self.calls[copy.call].request))
+        let interval = ((now - failing_since) / 2).clamp(MIN_ROUND_INTERVAL, MAX_ADDRESS_CHANGE_INTERVAL);
+        self.peers[proxy].address_change_times = Some((failing_since, now + interval));
+        if is_forced
+            || !self
+                .copies
+                .iter_peer_copies(proxy)
+                .any(|(_, copy)| needs_connection(&self.calls[copy.call].request))
         {
             self.core_context.effects.push_back(Effect::ChangeAddress { connection });
         }

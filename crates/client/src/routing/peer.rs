@@ -40,7 +40,7 @@ pub(super) struct Peer {
     pub next_background_dial_at: MonotonicTime,
     /// Orders the pings of suspect endpoints.
     pub probed_at: MonotonicTime,
-    /// For a proxy: when the latest series of refusals began, and when one may next change its IP address.
+    /// For a proxy: when the latest series of failures began, and when one may next change its IP address.
     pub address_change_times: Option<(MonotonicTime, MonotonicTime)>,
     pub outstanding_count: u32,
     /// Set while an answer is due: when the peer last answered, or when the wait began.

@@ -265,3 +265,27 @@ fn keep_connection_of_command_while_all_addresses_of_one_name_refuse() {
     harness.assert_idle();
     assert_eq!(harness.resolved_proxies[0], 1);
 }
+
+#[test]
+fn leave_silent_addresses_of_one_name() {
+    // A second silent address adds `reconnect_after` and one round of pings.
+    for (next_proxy, max_delay_ms) in [(2, 400), (3, 4_400)] {
+        let mut harness = connect_name(&[]);
+        harness.silent_nodes.extend(1..next_proxy);
+        let started_at_ms = harness.now_ms;
+        harness.submit(build_get());
+        serve_get(&mut harness, next_proxy);
+        let delay_ms = harness.now_ms - started_at_ms;
+        assert!(delay_ms <= max_delay_ms, "delay_ms is {delay_ms}; expected at most {max_delay_ms}");
+    }
+}
+
+#[test]
+fn repeat_command_at_next_address_only_after_long_silence() {
+    let mut harness = connect_name(&[]);
+    harness.silent_nodes.insert(1);
+    harness.submit(Operation::GetStatus);
+    let first = harness.take_request(1);
+    let second = harness.wait_for_request().expect("the command is repeated");
+    assert!(second.node == 2 && second.sent_at_ms >= first.sent_at_ms + 3_000, "{second:?}");
+}
