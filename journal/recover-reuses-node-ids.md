@@ -13,7 +13,7 @@ again, but [it then cannot vote under another zone](add-node-changes-zone.md).
 
 Skipping IDs at each recovery, as for shards, was rejected: there are only 65,535, and the lost nodes need their own IDs back.
 
-**Other places.** Until they are added again, lost nodes are missing from `admin plan`, and their shards
+**Other places.** Until they are [added again](lost-registration-blocks-repair.md), lost nodes are missing from `admin plan`, and their shards
 [block a drain](drain-done-without-quorum.md). A lost decommission leaves a registered node without replicas, and must be repeated, as
 the recovery's output says.
 

@@ -2,6 +2,7 @@
 
 mod announcement;
 mod fences;
+mod registration;
 mod report;
 
 use std::path::PathBuf;
@@ -15,8 +16,8 @@ use zonemeta_client::recovery::{
     RecoveryDecision, RecoveryPlan, RecoveryPlanner, build_reconciliation_probe, fetch_whole_map, send_waiver,
 };
 use zonemeta_protocol::{
-    BucketDeletion, Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, Operation, Output, Position, Reply,
-    RequestBody, ShardDescriptor, ShardId, VERSION_6,
+    BucketDeletion, Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, NodeInfo, Operation, Output, Position,
+    Reply, RequestBody, ShardDescriptor, ShardId, VERSION_6,
 };
 
 use self::report::{Outcome, ShardReport};
@@ -56,6 +57,15 @@ pub struct RecoverArguments {
     announce_node: Vec<PathBuf>,
 }
 
+struct ClusterPlan {
+    decisions: Vec<ShardDecision>,
+    /// The shards of earlier recoveries, unless the command names one.
+    recovered_shards: Vec<(ShardId, Position)>,
+    /// False if no replica of the controller survives.
+    has_catalog: bool,
+    nodes: Vec<NodeInfo>,
+}
+
 /// The catalog's deletions, which are read at most once.
 type DeletionCache = OnceCell<Result<Vec<BucketDeletion>, Error>>;
 
@@ -69,7 +79,7 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
         ));
         tokio::time::sleep(DISCOVERY_TIME).await;
     }
-    let (decisions, recovered_shards, has_catalog) =
+    let ClusterPlan { decisions, recovered_shards, has_catalog, nodes } =
         plan_shards(session, arguments.shard.map(ShardId)).await?;
     let deletions = DeletionCache::new_with((!has_catalog).then(|| Ok(Vec::new())));
     let finish_shard = async |(shard_id, decision): (_, Result<_, String>)| {
@@ -113,6 +123,13 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
     reports.extend(earlier_reports.into_iter().flatten());
     let reports = report::print_reports(session, reports)?;
     let is_executed = reports.iter().any(ShardReport::is_executed);
+    if (is_executed || has_earlier_recovery)
+        && let Err(error) = registration::register_lost_nodes(session, &nodes, arguments.dry_run).await
+    {
+        print_notice(format_args!(
+            "The controller may lack nodes that have replicas ({error}). Repeat the command once it serves."
+        ));
+    }
     if (is_executed || (has_earlier_recovery && !arguments.dry_run))
         && let Ok(status) = session.client.get_placement(None).await
         && status.cluster_version < VERSION_6
@@ -180,12 +197,8 @@ pub async fn fetch_eras(session: &Session) -> Result<(u64, u64)> {
     Ok((shard_era, map.controller.get_era()))
 }
 
-/// Plans `shard_id`, or else every shard without a leader. Without `shard_id`, also lists the shards of earlier recoveries.
-/// The flag is false if no replica of the controller survives.
-async fn plan_shards(
-    session: &Session,
-    shard_id: Option<ShardId>,
-) -> Result<(Vec<ShardDecision>, Vec<(ShardId, Position)>, bool)> {
+/// Plans `shard_id`, or else every shard without a leader.
+async fn plan_shards(session: &Session, shard_id: Option<ShardId>) -> Result<ClusterPlan> {
     let call_node = async |node_id, body| call_node(session, node_id, body).await;
     let mut is_repetition = false;
     let planner = loop {
@@ -216,7 +229,8 @@ async fn plan_shards(
         stream::iter(shard_ids).map(plan_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
     let has_catalog =
         !matches!(planner.plan_shard(ShardId::CONTROLLER).await, Ok(RecoveryDecision::NoSurvivor));
-    Ok((decisions, if is_named { Vec::new() } else { planner.list_recovered_shards() }, has_catalog))
+    let recovered_shards = if is_named { Vec::new() } else { planner.list_recovered_shards() };
+    Ok(ClusterPlan { decisions, recovered_shards, has_catalog, nodes: planner.get_map().nodes.clone() })
 }
 
 async fn execute_decision(

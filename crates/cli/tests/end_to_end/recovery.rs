@@ -372,6 +372,9 @@ fn recover_from_survivor_that_missed_replacement_of_both_other_zones() {
         if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
     });
     recover_every_shard(&cluster);
+    // The planner repairs no shard that has a voter on an unregistered node.
+    let plan = cluster.run_admin("plan").expect_json();
+    assert!(get_array(&plan["nodes"]).iter().map(|node| node["id"].as_u64().unwrap()).eq(1..=5), "{plan}");
     repeat_replacement(&mut cluster, [&nodes[0].1, &nodes[1].1], &mut model);
 }
 
