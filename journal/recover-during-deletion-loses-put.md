@@ -14,4 +14,5 @@
   There are two new requests, which only upgraded nodes receive.
 - **Limit.** A survivor or a proxy that runs 0.2.0 recovers as that release does. An order has at most 10,000 deletions, the unfinished ones first, and none of a purged bucket.
   The command's notice to upgrade covers those, and the buckets that a recovery of the controller loses.
-- **Test.** `acknowledge_no_put_after_recovery_during_deletion_at_cluster_version_5`, for an undecided, a committed and a finished deletion.
+- **Test.** `acknowledge_no_put_after_recovery_during_deletion_at_cluster_version_5`, for an undecided, a committed and a finished deletion, and
+  `write_fence_of_order_to_parent_and_to_child_of_missed_split`.

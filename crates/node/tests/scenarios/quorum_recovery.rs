@@ -1,10 +1,11 @@
 //! The explicit recovery of a shard that has lost two voters.
 
+use zonemeta_protocol::limits::MAX_STRIPE_COUNT;
 use zonemeta_protocol::{
-    BucketId, CatalogSummary, ClusterMap, ControlRequest, Directives, ERA_SHIFT, MIN_RECOVERY_SILENCE,
-    MapDelta, MissedSplit, NodeId, NodeInfo, NodeInspection, OldRowsOrder, Position, Reconciliation,
-    RecoveryOrder, Rejection, ReplicaMove, Reply, RequestBody, ShardChange, ShardDescriptor, ShardId,
-    ShardRequest, WriteOutcome,
+    BucketId, BucketLayout, BucketState, CatalogSummary, ClusterMap, ControlRequest, Directives, ERA_SHIFT,
+    MIN_RECOVERY_SILENCE, MapDelta, MissedSplit, NodeId, NodeInfo, NodeInspection, OldRowsOrder, Position,
+    Reconciliation, RecoveryOrder, Rejection, ReplicaMove, Reply, RequestBody, ShardChange, ShardDescriptor,
+    ShardId, ShardRequest, WriteOutcome,
 };
 use zonemeta_replication::{RangeClaims, row_keys};
 use zonemeta_storage::FileSystem;
@@ -467,6 +468,32 @@ fn recover_or_erase_child_of_split_that_survivor_missed() {
             assert!(put_version(&mut cluster, CHILD, "zz") > lost_version);
             cluster.assert_shard_recovery(CHILD);
         }
+    }
+}
+
+#[test]
+fn write_fence_of_order_to_parent_and_to_child_of_missed_split() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.put_values_on_both_sides(1);
+    cluster.run_for(SECOND);
+    cluster[third].power_off();
+    let range = cluster.split_shard().range;
+    cluster[third].power_on();
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    let mut order = build_order(&mut cluster, SHARD, [third, leader, successor]);
+    order.missed_splits = vec![MissedSplit { child_id: CHILD, start: range.end.clone(), is_recovered: true }];
+    // The split divides a stripe of this bucket.
+    let (slot, bucket_id, _) = range.end.split().unwrap();
+    let mut layouts = (1..=MAX_STRIPE_COUNT).map(|stripe_count| BucketLayout::new(bucket_id, stripe_count));
+    let layout =
+        layouts.find(|layout| (0..layout.stripe_count).any(|index| layout.get_slot(index) == slot)).unwrap();
+    let (attempt, state) = (5, BucketState::Fenced);
+    let body = RequestBody::RecoverReplicaWithDeletions(Box::new(order), vec![(layout, attempt, state)]);
+    assert_eq!(cluster.call_worker(third, body), Ok(Reply::RecoveryStarted));
+    for (shard_id, position) in [(SHARD, range.start), (CHILD, range.end)] {
+        let request = ShardRequest::SetBucketState { position, layout, attempt: 1, state };
+        let reply = cluster.call_leader(shard_id, request);
+        assert!(matches!(reply, Ok(Reply::BucketState { attempt: 5, .. })), "shard {shard_id}: {reply:?}");
     }
 }
 
