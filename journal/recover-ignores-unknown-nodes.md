@@ -10,4 +10,4 @@
 - **Cost.** A recovery without the controller takes 12 s longer. `--dry-run` does not wait.
 - **Limit.** A node that is down or cut off for all of that time counts as lost, as a registered one does, and the command cannot name it. In a large cluster whose up-to-date nodes were all added meanwhile,
   12 s may not suffice. The manual therefore says to check the status first.
-- **Test.** `keep_writes_on_added_nodes_that_survivor_does_not_know_at_start_of_recovery`.
+- **Tests.** `keep_writes_on_added_nodes_that_survivor_does_not_know_at_start_of_recovery` and `repeat_survey_until_it_has_asked_the_nodes_of_the_latest_map`.

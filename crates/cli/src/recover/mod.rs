@@ -16,8 +16,8 @@ use zonemeta_client::recovery::{
     RecoveryDecision, RecoveryPlan, RecoveryPlanner, build_reconciliation_probe, fetch_whole_map, send_waiver,
 };
 use zonemeta_protocol::{
-    BucketDeletion, Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, NodeInfo, Operation, Output, Position,
-    Reply, RequestBody, ShardDescriptor, ShardId, VERSION_6,
+    BucketDeletion, ClusterMap, Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, NodeInfo, Operation, Output,
+    Position, Reply, RequestBody, ShardDescriptor, ShardId, VERSION_6,
 };
 
 use self::report::{Outcome, ShardReport};
@@ -200,25 +200,16 @@ pub async fn fetch_eras(session: &Session) -> Result<(u64, u64)> {
 /// Plans `shard_id`, or else every shard without a leader.
 async fn plan_shards(session: &Session, shard_id: Option<ShardId>) -> Result<ClusterPlan> {
     let call_node = async |node_id, body| call_node(session, node_id, body).await;
-    let mut is_repetition = false;
-    let planner = loop {
-        // The status also opens the connections, a few at a time.
-        let node_ids = Vec::from_iter(session.client.get_status().await?.nodes.iter().map(|node| node.id));
-        let mut planner = RecoveryPlanner::connect_nodes(&call_node, node_ids.clone()).await?;
-        planner.merge_maps().await.map_err(anyhow::Error::msg)?;
-        let map = planner.get_map();
-        let Some(node) = map.nodes.iter().find(|node| !node_ids.contains(&node.id)) else { break planner };
+    let list_node_ids = async |merged_map: Option<&ClusterMap>| {
         // The client of a proxy has no map.
-        ensure!(
-            !is_repetition && session.client.get_map().is_some(),
-            "node {} at {:?} may have replicas, but the endpoint does not know it; repeat the command, with another \
-             node as --endpoint",
-            node.id,
-            node.address
-        );
-        session.client.merge_map(map.clone());
-        is_repetition = true;
+        if let Some(map) = merged_map.filter(|_| session.client.get_map().is_some()) {
+            session.client.merge_map(map.clone());
+        }
+        // The status also opens the connections, a few at a time.
+        Ok(session.client.get_status().await?.nodes.iter().map(|node| node.id).collect())
     };
+    let planner =
+        RecoveryPlanner::survey_cluster(&call_node, list_node_ids).await?.map_err(anyhow::Error::msg)?;
     let shard_ids = shard_id.map_or_else(|| planner.list_leaderless_shards(), |shard_id| vec![shard_id]);
     let is_named = shard_id.is_some();
     let plan_shard = async |shard_id| match planner.plan_shard(shard_id).await {

@@ -16,6 +16,8 @@ use crate::errors::build_protocol_error;
 
 /// Each answer is a whole map.
 const MAX_CONCURRENT_NODE_COUNT: usize = 16;
+/// The client's registry can change while the nodes are being asked.
+const MAX_SURVEY_COUNT: usize = 3;
 
 pub enum RecoveryDecision {
     HasQuorum,
@@ -159,6 +161,45 @@ async fn fetch_node_state(
 }
 
 impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C> {
+    /// Connects to the nodes that `list_node_ids` returns, and merges their maps. Repeats that if the client has dropped a
+    /// node meanwhile, or if the list lacks a node of the merged map, which may have a quorum. `list_node_ids` then gets
+    /// that map.
+    pub async fn survey_cluster(
+        call_node: C,
+        list_node_ids: impl AsyncFn(Option<&ClusterMap>) -> Result<Vec<NodeId>, Error>,
+    ) -> Result<Result<RecoveryPlanner<C>, String>, Error>
+    where
+        C: Clone,
+    {
+        let (mut node_ids, mut problem) = (list_node_ids(None).await?, String::new());
+        for _ in 0..MAX_SURVEY_COUNT {
+            let mut planner = match Self::connect_nodes(call_node.clone(), node_ids.clone()).await {
+                Ok(planner) => planner,
+                Err(error) => {
+                    let previous_ids = std::mem::replace(&mut node_ids, list_node_ids(None).await?);
+                    if previous_ids == node_ids {
+                        return Err(error);
+                    }
+                    problem = error.to_string();
+                    continue;
+                }
+            };
+            if let Err(message) = planner.merge_maps().await {
+                return Ok(Err(message));
+            }
+            let Some(node) = planner.map.nodes.iter().find(|node| !node_ids.contains(&node.id)) else {
+                return Ok(Ok(planner));
+            };
+            problem = format!(
+                "node {} at {:?} may have replicas, but the endpoint does not know it; repeat the command, with another \
+                 node as --endpoint",
+                node.id, node.address
+            );
+            node_ids = list_node_ids(Some(&planner.map)).await?;
+        }
+        Ok(Err(problem))
+    }
+
     /// Finds those of `node_ids` that answer. The timeout of `call_node` decides when a node counts as lost.
     pub async fn connect_nodes(call_node: C, node_ids: Vec<NodeId>) -> Result<RecoveryPlanner<C>, Error> {
         let mut planner = RecoveryPlanner {
@@ -205,7 +246,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         require_answers(live_ids, |id| self.node_ids.contains(id))
     }
 
-    /// Returns the merge of the maps. The caller must have tried each of its nodes, because any may have a quorum.
+    /// Returns the merge of the maps.
     pub fn get_map(&self) -> &ClusterMap {
         &self.map
     }
@@ -495,6 +536,39 @@ mod tests {
         assert_eq!(plan_missed_splits(&replicas, 1), [(2, false), (3, false), (4, false), (5, true)]);
         assert_eq!(plan_missed_splits(&replicas, 2), [(3, false), (4, true)]);
         assert_eq!(plan_missed_splits(&replicas, 3), []);
+    }
+
+    /// The maps have nodes 1 to 3, and the client cannot call any other. Its registry goes through `registries`.
+    fn survey_changing_registry(registries: &[&[u16]]) -> Result<Vec<NodeId>, String> {
+        let nodes =
+            [1, 2, 3].map(|id| NodeInfo { id: NodeId(id), zone: id.to_string(), address: String::new() });
+        let map = ClusterMap {
+            nodes: nodes.into(),
+            shards: vec![build_descriptor(1, 1, None)],
+            ..Default::default()
+        };
+        let call_node = async |node_id: NodeId, body| match body {
+            _ if node_id.0 > 3 => Err(Error::invalid_argument("no node is known")),
+            RequestBody::GetMap { .. } => Ok(Reply::Map(map.clone().into())),
+            RequestBody::InspectReplica { .. } => Ok(Reply::Inspection(Box::default())),
+            _ => Ok(Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers: Box::default() }),
+        };
+        let call_count = std::cell::Cell::new(0);
+        let list_node_ids = async |_: Option<&ClusterMap>| {
+            let index = call_count.replace(call_count.get() + 1).min(registries.len() - 1);
+            Ok(registries[index].iter().copied().map(NodeId).collect())
+        };
+        let result = RecoveryPlanner::survey_cluster(&call_node, list_node_ids).now_or_never().unwrap();
+        Ok(result.map_err(|error| error.message)??.node_ids)
+    }
+
+    #[test]
+    fn repeat_survey_until_it_has_asked_the_nodes_of_the_latest_map() {
+        let expected = Ok([1, 2, 3].map(NodeId).into());
+        assert_eq!(survey_changing_registry(&[&[1, 2, 3, 4], &[1, 2, 3]]), expected);
+        assert_eq!(survey_changing_registry(&[&[1, 2], &[1, 2, 3]]), expected);
+        assert!(survey_changing_registry(&[&[1, 2]]).unwrap_err().starts_with("node 3 at"));
+        assert_eq!(survey_changing_registry(&[&[1, 2, 3, 4]]).unwrap_err(), "no node is known");
     }
 
     #[test]
