@@ -39,6 +39,10 @@ pub(crate) fn install_handlers(drain: impl Future<Output = ()> + Send + 'static)
     std::panic::set_hook(Box::new(move |panic| {
         PANIC.call_once(|| {});
         report_panic(panic);
+        // Tokio panics if it cannot start a thread. `PANIC_REPORT_TIMEOUT` also bounds this wait.
+        if RESTART_REQUEST.is_completed() {
+            restart_process();
+        }
         std::process::abort();
     }));
 
@@ -94,7 +98,16 @@ pub(crate) fn spawn_thread(
     Ok(())
 }
 
+/// A requested restart takes precedence, because it can cause `error`: Linux starts no thread during `execve`.
 pub(crate) fn exit_with_error(error: anyhow::Error) -> ! {
+    if RESTART_REQUEST.is_completed() {
+        tracing::warn!("an error occurred while the node restarts: {error:#}");
+        restart_process();
+    }
+    log_error_and_exit(error)
+}
+
+fn log_error_and_exit(error: anyhow::Error) -> ! {
     tracing::error!("the node stops: {error:#}");
     exit_process(1)
 }
@@ -126,7 +139,7 @@ fn start_restart_thread() -> anyhow::Result<()> {
         let mut arguments = std::env::args_os();
         let mut command = std::process::Command::new(&executable_path);
         let error = command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
-        Err(error).with_context(|| format!("cannot execute {executable_path:?}"))
+        log_error_and_exit(anyhow::Error::from(error).context(format!("cannot execute {executable_path:?}")))
     })
 }
 
@@ -162,6 +175,26 @@ mod tests {
         }
         _ = child.kill();
         assert_eq!(child.wait().unwrap().signal(), Some(libc::SIGABRT));
+    }
+
+    /// Runs itself in a child process, in which a thread fails between the request for a restart and its `execve`.
+    #[test]
+    fn restart_although_a_thread_fails_after_the_request() {
+        const PATH_VARIABLE: &str = "ZONEMETA_TEST_RESTART_MARKER";
+        let Some(path) = std::env::var_os(PATH_VARIABLE) else {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+            command.arg("restart_although_a_thread_fails_after_the_request").env(PATH_VARIABLE, file.path());
+            return assert_eq!(command.output().unwrap().status.code(), Some(0));
+        };
+        // Only the first start finds the file.
+        if std::fs::remove_file(path).is_ok() {
+            RESTART_REQUEST.call_once(|| {});
+            spawn_thread("failing".into(), || anyhow::bail!("cannot start thread")).unwrap();
+            std::thread::sleep(Duration::from_millis(500));
+            start_restart_thread().unwrap();
+            restart_process();
+        }
     }
 
     /// Runs itself in a child process, which appends its nice value to a file before and after one restart.
