@@ -13,3 +13,17 @@ endpoint had served nothing meanwhile, and the name's other addresses kept servi
 **Cost.** An address whose only calls wait for an unavailable shard is left too, so its connections are opened again elsewhere.
 
 **Test.** `test_leave_a_cut_off_address_while_another_address_serves`.
+
+## An address that reaches only some nodes
+
+**Found by** a model-run repetition, with the Python client, of a test of the Rust client. The proxy at a name's first address reached one of six nodes.
+From 10 to 40 s after the cut, 24 gets failed. With the proxies listed by address, none did.
+
+**Cause.** That proxy kept serving other keys, so every retry reused a connection to it.
+
+**Fix.** After a slow failure at an address that still serves, new attempts prefer another address that is not demoted. No get then failed in two runs.
+Demoting it was rejected: an unavailable shard would demote all live addresses, and send calls back to a lost zone.
+
+**Cost.** While a shard is unavailable, a name with several addresses reopens its connections once per attempt.
+
+**Test.** `test_rotate_among_undemoted_addresses_that_serve_only_some_requests`.

@@ -125,3 +125,24 @@ def test_leave_a_cut_off_address_while_another_address_serves(monkeypatch, servi
     client = zonemeta.Client(["nodes.invalid:1"])
     client.delete_object("photos", "key", request_id="id")
     assert pools[0].resolver.is_demoted(("127.0.0.1", 1)) == is_demoted
+    assert pools[0].resolver.sort_addresses(addresses) == addresses[::-1]
+
+
+def test_rotate_among_undemoted_addresses_that_serve_only_some_requests(monkeypatch):
+    now_s, (first, second, lost) = [0.0], [("127.0.0.1", port) for port in (1, 2, 3)]
+    addresses = [(*ADDRESSES[0][:-1], address) for address in (lost, first, second)]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_arguments, **_options: addresses)
+    monkeypatch.setattr(time, "monotonic", lambda: now_s[0])
+    resolver = Resolver("nodes.invalid", 1)
+    resolver.resolve_host(TIMEOUT_S)
+    resolver.demote_address(lost)
+    for failing, expected in [(first, second), (second, first), (first, second)]:
+        sent_at, now_s[0] = now_s[0], now_s[0] + 2
+        # The second failure overlaps the first.
+        for address in (failing, expected):
+            resolver.record_service(address, sent_at + 1)
+            resolver.record_unresponsive(address, sent_at)
+        assert resolver.sort_addresses(addresses)[0][-1] == expected
+        assert resolver.is_left(failing) and not resolver.is_left(expected)
+    resolver.demote_address(second)
+    assert not resolver.is_left(first)

@@ -116,8 +116,9 @@ class ConnectionPool:
         with contextlib.suppress(IndexError):
             while True:
                 pid, connection, address = self._idle_connections.pop()
+                is_avoided = self.resolver.is_demoted(address) or self.resolver.is_left(address)
                 # An idle connection is readable only after the node has closed it.
-                if pid == os.getpid() and not self.resolver.is_demoted(address) and not is_readable(connection):
+                if pid == os.getpid() and not is_avoided and not is_readable(connection):
                     return connection, address
                 # This sends nothing, so an inherited connection stays open in the parent.
                 connection.close()

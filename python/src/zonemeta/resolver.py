@@ -40,6 +40,8 @@ class Resolver:
         self._demoted_at: dict[SocketAddress, float] = {}
         # When each address last served a request. It too is replaced, except to update an entry.
         self._served_at: dict[SocketAddress, float] = {}
+        # When each address was last left after a slow failure, although it served other requests.
+        self._left_at: dict[SocketAddress, float] = {}
 
     def record_service(self, address: SocketAddress, now: float) -> None:
         if address not in (times := self._served_at):
@@ -49,9 +51,13 @@ class Resolver:
             times[address] = now
 
     def record_unresponsive(self, address: SocketAddress, sent_at: float) -> None:
-        """Has no effect if `address` has served other requests since `sent_at`, and so only waits for a shard."""
+        """An address that has served other requests since `sent_at` only waits for a shard, which another may reach."""
         if self._served_at.get(address, -math.inf) <= sent_at:
             self.demote_address(address)
+        # Attempts that overlap change the address once.
+        elif max((times := self._left_at).values(), default=-math.inf) <= sent_at:
+            current = [entry[-1] for entry in self._addresses]
+            self._left_at = {other: times[other] for other in current if other in times} | {address: time.monotonic()}
 
     def demote_address(self, address: SocketAddress) -> None:
         """Makes `address` the last choice. Otherwise a hung first address would hide all others of the host."""
@@ -68,9 +74,17 @@ class Resolver:
         times = self._demoted_at
         return address in times and any(entry[-1] not in times for entry in self._addresses)
 
+    def is_left(self, address: SocketAddress) -> bool:
+        """Whether `address` is the latest that was left, and another that is not demoted can replace it."""
+        times = self._left_at
+        is_latest = address in times and times[address] == max(times.values())
+        return is_latest and any(
+            entry[-1] != address and entry[-1] not in self._demoted_at for entry in self._addresses
+        )
+
     def sort_addresses(self, addresses: list[Address]) -> list[Address]:
-        times = self._demoted_at
-        return sorted(addresses, key=lambda entry: times.get(entry[-1], -math.inf))
+        criteria = (self._demoted_at, self._left_at)
+        return sorted(addresses, key=lambda entry: [times.get(entry[-1], -math.inf) for times in criteria])
 
     def prefetch_addresses(self) -> None:
         if not self._is_numeric and not self._addresses:
