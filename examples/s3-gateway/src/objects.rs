@@ -268,7 +268,10 @@ impl Gateway {
         validate_range("the object count", objects.len(), 1, MAX_BATCH_ITEMS).map_err(convert_error)?;
         let is_versioned = self.open_bucket(bucket).await?;
         let deletions = stream::iter(objects).map(|object| async move {
-            let etag = object.e_tag.clone().map(ETagCondition::ETag);
+            let etag = object.e_tag.clone().map(|etag| match etag.as_strong() {
+                Some("*") => ETagCondition::Any,
+                _ => ETagCondition::ETag(etag),
+            });
             let condition = etag.map_or(WriteCondition::None, WriteCondition::IfMatch);
             self.delete_key(bucket, is_versioned, object.clone(), condition).await.map_err(|error| {
                 dto::Error {

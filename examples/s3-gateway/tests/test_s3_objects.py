@@ -250,3 +250,19 @@ def test_get_returns_bytes_of_non_ascii_metadata(gateway: Gateway) -> None:
     gateway.s3.put_object(Bucket=bucket, Key="key")
     gateway.s3.meta.events.unregister("before-call.s3.PutObject", add_header)
     assert gateway.s3.get_object(Bucket=bucket, Key="key")["Metadata"]["name"].encode("latin-1") == "café".encode()
+
+
+def test_bulk_delete_with_wildcard_etag_requires_existing_key(gateway: Gateway) -> None:
+    bucket = gateway.create_bucket()
+    gateway.s3.put_object(Bucket=bucket, Key="present", Body=b"data")
+    objects = [{"Key": key, "ETag": "*"} for key in ["present", "absent"]]
+    result = gateway.s3.delete_objects(Bucket=bucket, Delete={"Objects": objects})
+    assert [(error["Key"], error["Code"]) for error in result["Errors"]] == [("absent", "NoSuchKey")]
+    assert gateway.s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="journal/s3-wildcard-etag.md")
+def test_delete_of_marker_by_version_reports_delete_marker(versioned_gateway: Gateway) -> None:
+    bucket = versioned_gateway.create_bucket()
+    version_id = versioned_gateway.s3.delete_object(Bucket=bucket, Key="key").get("VersionId")
+    assert versioned_gateway.s3.delete_object(Bucket=bucket, Key="key", VersionId=version_id)["DeleteMarker"]
