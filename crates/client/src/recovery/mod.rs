@@ -94,6 +94,8 @@ pub struct RecoveryPlanner<C> {
     /// The merge of their maps and of their replicas' descriptors. A recovered shard supersedes every child that its
     /// order omits, and any one map may lack a split, whatever its version.
     map: ClusterMap,
+    /// The sorted IDs in each node's own map. A survivor refuses voters on other nodes.
+    known_ids: BTreeMap<NodeId, Vec<NodeId>>,
     /// Each with its era.
     served_shards: BTreeSet<(ShardId, u64)>,
     /// The highest end that any replica of each shard has.
@@ -104,6 +106,7 @@ pub struct RecoveryPlanner<C> {
 
 /// What one node knows.
 struct NodeState {
+    node_id: NodeId,
     map: ClusterMap,
     replicas: Vec<ReplicaStatus>,
     live_peer_ids: BTreeSet<NodeId>,
@@ -142,7 +145,7 @@ async fn fetch_node_state(
     node_id: NodeId,
 ) -> Result<NodeState, String> {
     let map = fetch_whole_map(call_node, node_id).await?;
-    let mut state = NodeState { map, replicas: Vec::new(), live_peer_ids: BTreeSet::new() };
+    let mut state = NodeState { node_id, map, replicas: Vec::new(), live_peer_ids: BTreeSet::new() };
     for worker_index in 0.. {
         match call_node(node_id, RequestBody::GetReplicas { worker_index }).await {
             Ok(Reply::Replicas { worker_count, replicas, peers }) => {
@@ -206,6 +209,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             call_node,
             node_ids,
             map: ClusterMap::default(),
+            known_ids: BTreeMap::new(),
             served_shards: BTreeSet::new(),
             max_ends: BTreeMap::new(),
             awaited_ids: BTreeSet::new(),
@@ -218,7 +222,10 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
     pub async fn merge_maps(&mut self) -> Result<(), String> {
         let states = stream::iter(&self.node_ids).map(|&node_id| fetch_node_state(&self.call_node, node_id));
         let (mut states, mut live_ids) = (states.buffered(MAX_CONCURRENT_NODE_COUNT), BTreeSet::new());
-        while let Some(NodeState { map, replicas, live_peer_ids }) = states.next().await.transpose()? {
+        while let Some(NodeState { node_id, map, replicas, live_peer_ids }) =
+            states.next().await.transpose()?
+        {
+            self.known_ids.insert(node_id, map.nodes.iter().map(|node| node.id).collect());
             if self.map.shards.is_empty() {
                 self.map = map.clone();
             } else if map.version > self.map.version {
@@ -372,12 +379,18 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         survivor: NodeId,
         mapped: &ShardDescriptor,
     ) -> Result<Box<RecoveryPlan>, String> {
+        let mut nodes = self.map.nodes.clone();
+        nodes.retain(|node| self.known_ids[&survivor].binary_search(&node.id).is_ok());
         let order = RecoveryOrder {
             shard_id: mapped.id,
             replica_id: 0,
             last_entry: (0, 0),
             inspected_nodes: self.node_ids.clone(),
-            other_voters: survey.choose_other_voters(&self.map, survivor, mapped)?,
+            other_voters: survey.choose_other_voters(
+                &ClusterMap { nodes, ..ClusterMap::default() },
+                survivor,
+                mapped,
+            )?,
             generation: mapped.generation,
             missed_splits: Vec::new(),
         };
@@ -536,6 +549,39 @@ mod tests {
         assert_eq!(plan_missed_splits(&replicas, 1), [(2, false), (3, false), (4, false), (5, true)]);
         assert_eq!(plan_missed_splits(&replicas, 2), [(3, false), (4, true)]);
         assert_eq!(plan_missed_splits(&replicas, 3), []);
+    }
+
+    #[test]
+    fn choose_no_voter_that_the_map_of_the_survivor_lacks() {
+        let call_node = async |node_id: NodeId, body| {
+            let build_node =
+                |id| NodeInfo { id: NodeId(id), zone: (id % 3).to_string(), address: String::new() };
+            let nodes = [1, 2, 3, 5].into_iter().filter(|&id| (node_id.0, id) != (1, 5)).map(build_node);
+            let descriptor = build_descriptor(1, 1, None);
+            Ok(match body {
+                _ if node_id.0 == 2 => return Err(Error::new(ErrorCode::RetryLater, "node 2 is down")),
+                RequestBody::GetMap { .. } => Reply::Map(
+                    ClusterMap { nodes: nodes.collect(), shards: vec![descriptor], ..Default::default() }
+                        .into(),
+                ),
+                RequestBody::InspectReplica { .. } => {
+                    let replica = ReplicaInspection { descriptor, is_complete: true, ..Default::default() };
+                    let replica = (node_id.0 == 1).then_some(replica);
+                    Reply::Inspection(NodeInspection { replica, ..Default::default() }.into())
+                }
+                _ => Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers: Box::default() },
+            })
+        };
+        let plan_shard = async {
+            let node_ids = [1, 2, 3, 5].map(NodeId).into();
+            let mut planner = RecoveryPlanner::connect_nodes(call_node, node_ids).await.unwrap();
+            planner.merge_maps().await.unwrap();
+            planner.plan_shard(ShardId(1)).await.unwrap()
+        };
+        let Some(RecoveryDecision::Recover(plan)) = plan_shard.now_or_never() else {
+            panic!("expected a plan")
+        };
+        assert_eq!(Vec::from_iter(plan.order.other_voters.iter().map(|(id, _)| id.0)), [3, 2]);
     }
 
     /// The maps have nodes 1 to 3, and the client cannot call any other. Its registry goes through `registries`.
