@@ -4,7 +4,7 @@
 //! part of the budget, and its other calls wait behind it, not in front of other buckets.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -18,6 +18,10 @@ use crate::Call;
 /// The total budget, as a multiple of one bucket's.
 const BUCKET_SHARE_COUNT: usize = 3;
 const MIN_REFUSED_BODY_BYTES: usize = 256 << 10;
+/// Replaces [`MIN_REFUSED_BODY_BYTES`] on a connection whose latest call found no memory.
+const MIN_REFUSED_RETRY_BYTES: usize = 4 << 10;
+/// Such a connection has a body parsed again after this many refusals, because it may be for another bucket.
+const MAX_UNPARSED_RETRY_COUNT: u8 = 64;
 /// Smaller calls need no reservation. The limit on requests in progress bounds their total.
 const MIN_RESERVED_BYTES: usize = 16 << 10;
 /// The state of one operation in the client, and a result other than a large record or a page.
@@ -42,6 +46,23 @@ pub(crate) struct CallMemory {
     total: Arc<Semaphore>,
     waiting: Semaphore,
     buckets: Mutex<HashMap<String, Weak<Semaphore>>>,
+}
+
+/// How many more bodies of one connection may be refused from [`MIN_REFUSED_RETRY_BYTES`] on. Parsing each immediate
+/// retry of a batch would leave no processor time for the admitted ones.
+#[derive(Default)]
+pub(crate) struct RetryFilter(AtomicU8);
+
+impl RetryFilter {
+    pub fn record_reservation(&self, body_bytes: usize, is_refused: bool) {
+        if body_bytes >= MIN_REFUSED_RETRY_BYTES {
+            self.0.store(if is_refused { MAX_UNPARSED_RETRY_COUNT } else { 0 }, Ordering::Relaxed);
+        }
+    }
+
+    fn take_refusal(&self) -> bool {
+        self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1)).is_ok()
+    }
 }
 
 /// Hold it while the call runs.
@@ -72,12 +93,13 @@ impl CallMemory {
     }
 
     /// Refuses a large body before the time and the memory are spent to parse it, if its call could likely not wait.
-    pub fn check_body_size(&self, size_bytes: usize) -> Result<(), Error> {
+    pub fn check_body_size(&self, size_bytes: usize, retries: &RetryFilter) -> Result<(), Error> {
         let max_request_bytes =
             BUCKET_SHARE_COUNT * self.max_bucket_bytes / REQUEST_COPY_COUNT + self.max_waiting_bytes;
-        let is_refused = size_bytes >= MIN_REFUSED_BODY_BYTES
+        let is_refused = size_bytes >= MIN_REFUSED_RETRY_BYTES
             && (self.waiting.available_permits() < self.max_waiting_bytes / 2
-                || self.request_bytes.load(Ordering::Relaxed) >= max_request_bytes);
+                || self.request_bytes.load(Ordering::Relaxed) >= max_request_bytes)
+            && (size_bytes >= MIN_REFUSED_BODY_BYTES || retries.take_refusal());
         if is_refused { Err(self.build_limit_error()) } else { Ok(()) }
     }
 
@@ -209,6 +231,22 @@ mod tests {
         assert!(reserve_memory(Operation::GetStatus).await.is_ok());
         drop(first);
         assert!(reserve_memory(Operation::ListBuckets).await.is_ok());
+    }
+
+    #[test]
+    fn refuse_retried_batches_unparsed_while_calls_wait() {
+        const BODY_BYTES: usize = 45 << 10;
+        let (memory, retries) = (CallMemory::new(64 << 20), RetryFilter::default());
+        retries.record_reservation(BODY_BYTES, true);
+        assert!(memory.check_body_size(BODY_BYTES, &retries).is_ok());
+
+        let _waiting = memory.waiting.try_acquire_many(memory.max_waiting_bytes as u32).unwrap();
+        assert!(memory.check_body_size(BODY_BYTES, &RetryFilter::default()).is_ok());
+        assert!(memory.check_body_size(100, &retries).is_ok());
+        for _ in 0..MAX_UNPARSED_RETRY_COUNT {
+            assert_eq!(memory.check_body_size(BODY_BYTES, &retries).unwrap_err().code, ErrorCode::RetryLater);
+        }
+        assert!(memory.check_body_size(BODY_BYTES, &retries).is_ok());
     }
 
     #[tokio::test]

@@ -17,6 +17,7 @@ use zonemeta_client::Client;
 use zonemeta_protocol::{Error, ErrorCode};
 use zonemeta_transport::{Role, read_monotonic_clock};
 
+use crate::call_memory::RetryFilter;
 use crate::shared_budget::{CallerUsage, Reservation, SharedBudget, get_caller_usage};
 
 /// One connection may fill the budget of unsent responses divided by this.
@@ -44,6 +45,7 @@ pub struct Connection {
     /// When `read_queue_delay` is next due, in nanoseconds of the monotonic clock.
     queue_delay_due_ns: AtomicU64,
     pub(crate) is_admitted: fn() -> bool,
+    pub(crate) retry_filter: RetryFilter,
     unsent: Mutex<UnsentResponses>,
 }
 
@@ -81,6 +83,7 @@ impl Connection {
             read_queue_delay: Box::new(read_queue_delay),
             queue_delay_due_ns: AtomicU64::new(0),
             is_admitted,
+            retry_filter: RetryFilter::default(),
             unsent: Mutex::default(),
         }
     }

@@ -100,11 +100,14 @@ async fn serve_call(
     parse_call: impl FnOnce(&[u8]) -> Result<(Call, Duration), Error>,
     encode_body: fn(SuccessBody) -> Result<Vec<u8>, Error>,
 ) -> Result<EncodedBody, Error> {
-    get_budgets().call_memory.check_body_size(request_body.len())?;
+    let body_bytes = request_body.len();
+    get_budgets().call_memory.check_body_size(body_bytes, &connection.retry_filter)?;
     let (call, timeout) = parse_call(&request_body)?;
     drop(request_body);
     let mut timeout = connection.compute_remaining_time(timeout)?;
-    let _permits = get_budgets().call_memory.reserve_memory(&call, &mut timeout).await?;
+    let reservation = get_budgets().call_memory.reserve_memory(&call, &mut timeout).await;
+    connection.retry_filter.record_reservation(body_bytes, reservation.is_err());
+    let _permits = reservation?;
     // The response to a batch of writes can be large, and cannot be refused once they are executed.
     if matches!(call, Call::Batch(_)) {
         get_budgets().response_budget.check_capacity(connection)?;
