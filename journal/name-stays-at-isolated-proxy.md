@@ -12,7 +12,6 @@ The interval between changes grows from 25 ms to 2 s. A connection stays while i
 In both variants of the tester's script, no call then failed from 10 s after the partition on.
 
 **Cost.** Calls in progress on the closed connection are repeated under their request IDs. While all proxies refuse, a busy client dials every 2 s.
-A proxy that some shard still answers refuses nothing, and keeps its callers.
 
 **Tests.** `leave_cut_off_addresses_of_one_name`, the three tests after it, and `leave_demoted_address_only_if_name_has_another`.
 
@@ -27,3 +26,13 @@ A proxy that some shard still answers refuses nothing, and keeps its callers.
 **Cost.** With such a name, a proxy's pause of 250 ms costs each client a handshake, and repeats its calls, as it does with a list of addresses.
 
 **Tests.** `leave_silent_addresses_of_one_name` and `repeat_command_at_next_address_only_after_long_silence`.
+
+## A proxy that reaches only some shards
+
+**Found by** the same test. A proxy that reached one of six nodes stayed ready, so it refused nothing. With one name, half of the keys failed on every read for as long as the fault lasted.
+
+**Fix.** A `retry_later` or `outcome_unknown` that took at least half of the operation's timeout changes the address too, unless the client's window is congested. A quicker one may mean overload, which a new connection would worsen.
+
+**Cost.** While a shard is unavailable everywhere, a client with such a name reconnects about once per timeout. Its other writes that wait for that shard then end in `outcome_unknown` instead of `retry_later`.
+
+**Test.** `change_address_of_one_name_after_timeout_at_proxy_but_not_after_rejection`.

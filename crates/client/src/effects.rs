@@ -37,7 +37,7 @@ pub enum Effect {
     Close {
         connection: ConnectionId,
     },
-    /// The proxy at this connection refuses operations, or is silent. If its host name has another IP address, the host ends the
+    /// The proxy at this connection fails operations, or is silent. If its host name has another IP address, the host ends the
     /// connection with [`Disconnect::Lost`], and prefers that address for the next dial.
     ChangeAddress {
         connection: ConnectionId,

@@ -103,8 +103,9 @@ impl Router {
         }
     }
 
-    /// Call when `proxy` refuses or is suspect, because one host name can stand for several proxies. The changes back off,
-    /// in case all fail. With `is_forced`, the change also interrupts the calls for which [`needs_connection`] holds.
+    /// Call when `proxy` refuses, is suspect or lets an operation time out, because one host name can stand for several proxies.
+    /// The changes back off, in case all fail. With `is_forced`, the change also interrupts the calls for which
+    /// [`needs_connection`] holds.
     pub(super) fn change_proxy_address(&mut self, proxy: PeerIndex, is_forced: bool) {
         let Some(connection) = self.peers[proxy].connection.filter(|_| self.is_proxied()) else { return };
         let now = self.get_time();
@@ -133,6 +134,11 @@ impl Router {
             && matches!(error.code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown)
         {
             self.leave_proxy(copy.peer);
+            // A change of the address repeats all calls in progress, so a rejection for overload must cause none.
+            let timeout = self.calls[copy.call].options.timeout;
+            if self.get_time() - copy.sent_at >= timeout / 2 && !self.core_context.window.is_congested() {
+                self.change_proxy_address(copy.peer, false);
+            }
         }
     }
 }

@@ -289,3 +289,27 @@ fn repeat_command_at_next_address_only_after_long_silence() {
     let second = harness.wait_for_request().expect("the command is repeated");
     assert!(second.node == 2 && second.sent_at_ms >= first.sent_at_ms + 3_000, "{second:?}");
 }
+
+#[test]
+fn change_address_of_one_name_after_timeout_at_proxy_but_not_after_rejection() {
+    let mut harness = connect_name(&[]);
+    for (service_time_ms, next_proxy) in [(50, 1), (4_800, 2)] {
+        harness.submit(build_get());
+        let sent = harness.take_request(1);
+        harness.advance_time(service_time_ms.into());
+        let error = Error::new(ErrorCode::RetryLater, "no node serves the shard");
+        let response = Response::new(sent.request.id, Ok(Reply::Executed(Box::new(Err(error)))));
+        harness.core.handle_response(
+            harness.get_now(),
+            sent.connection,
+            Response { service_time_ms, ..response },
+        );
+        harness.drain_effects();
+        assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+        harness.submit(build_get());
+        let sent = harness.wait_for_request().expect("the get is sent");
+        assert_eq!(sent.node, next_proxy);
+        harness.answer(&sent, Ok(Reply::Record(None)));
+        harness.take_error();
+    }
+}
