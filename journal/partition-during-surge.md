@@ -39,6 +39,17 @@ One run each, on four reserved cores. Change 3 was not measured alone, and no re
 | The same, and `WrongShard` replaces no entry node | 6 | 18 to 57% | 4,821 in one run; at least 10,500 in five |
 
 The third variant fails `limit_the_connections_in_use_while_the_entry_node_refuses_relays`. The last passes the client's and the simulator's tests and 2,000 seeds.
-Presumably an isolated entry node without a replica answers `WrongShard`, and is then replaced too late. Not tried: replacing it only if that answer also reports no queue.
+Presumably an isolated entry node without a replica answers `WrongShard`, and is then replaced too late.
+
+**Replacing it only if that answer also reports no queue, not kept.** Several runs shared 16 or 20 cores of a busy machine. A run passes with 9,720 successes in second 23.
+
+| Client | Runs | Passed | Second 23 of the others |
+|---|--:|--:|---|
+| Unchanged | 7 | 1 | 6,686 to 7,157 |
+| The last variant above | 6 | 6 | |
+| The same, and such a `WrongShard` replaces the entry node in `handle_redirect` | 6 | 4 | 5,947 and 8,267 |
+| The same, also in `handle_relay_refusal` | 18 | 15 | 6,483. Two runs wrote no report within 200 s, for an unknown reason |
+
+Every variant helps on average, but each has had a run that is worse than the unchanged client's, so `WrongShard` is not the whole cause.
 
 **Test.** `test_partition_during_surge_ends_within_ten_seconds` is the expected failure.
