@@ -81,6 +81,13 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
     }
     let ClusterPlan { decisions, recovered_shards, has_catalog, nodes } =
         plan_shards(session, arguments.shard.map(ShardId)).await?;
+    // All waivers come first. An order may need the controller, which may be waiting for a lost node.
+    let prepare_shard = async |(shard_id, decision): ShardDecision| match decision {
+        Ok(decision) if !arguments.dry_run => (shard_id, send_waivers(session, decision).await),
+        decision => (shard_id, decision),
+    };
+    let decisions: Vec<_> =
+        stream::iter(decisions).map(prepare_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
     let deletions = DeletionCache::new_with((!has_catalog).then(|| Ok(Vec::new())));
     let finish_shard = async |(shard_id, decision): (_, Result<_, String>)| {
         let outcome = match decision {
@@ -224,6 +231,17 @@ async fn plan_shards(session: &Session, shard_id: Option<ShardId>) -> Result<Clu
     Ok(ClusterPlan { decisions, recovered_shards, has_catalog, nodes: planner.get_map().nodes.clone() })
 }
 
+/// Returns `decision`, or the error of a waiver that its plan needs.
+async fn send_waivers(session: &Session, decision: RecoveryDecision) -> Result<RecoveryDecision, String> {
+    let call_node = async |node_id, body| call_node(session, node_id, body).await;
+    if let RecoveryDecision::Recover(plan) = &decision {
+        for (voter_id, lost_id) in plan.list_waivers() {
+            send_waiver(&call_node, voter_id, lost_id).await.map_err(|error| error.to_string())?;
+        }
+    }
+    Ok(decision)
+}
+
 async fn execute_decision(
     session: &Session,
     decision: RecoveryDecision,
@@ -239,12 +257,8 @@ async fn execute_decision(
     if is_dry_run {
         return Ok(Outcome::Planned(summary));
     }
-    let call_node = async |node_id, body| call_node(session, node_id, body).await;
     let deletions = fetch_deletions(session, &plan, deletions).await?;
-    for (voter_id, lost_id) in plan.list_waivers() {
-        send_waiver(&call_node, voter_id, lost_id).await?;
-    }
-    call_node(plan.survivor, plan.build_order_request(deletions)).await?;
+    call_node(session, plan.survivor, plan.build_order_request(deletions)).await?;
     let is_serving = wait_for_service(session, plan.survivor, plan.order.shard_id).await;
     Ok(if is_serving { Outcome::Reconciling(summary) } else { Outcome::Copying(summary) })
 }
@@ -268,7 +282,8 @@ async fn fetch_deletions(
         fences::list_deletions(&session.client, Options::with_timeout(SERVICE_TIMEOUT)).await.map_err(
             |error| {
                 let message = format!(
-                    "cannot read the catalog's bucket deletions ({error:#}); recover the controller first"
+                    "cannot read the catalog's bucket deletions ({error:#}); recover the controller first, or \
+                     run `zonemeta admin waive` for the lost nodes if it has a quorum"
                 );
                 Error::new(ErrorCode::RetryLater, message)
             },

@@ -406,3 +406,35 @@ fn keep_writes_on_added_nodes_that_survivor_does_not_know_at_start_of_recovery()
     model.check_keys(&cluster.connect_http(0));
     model.check_keys(&client);
 }
+
+#[test]
+fn recover_shards_at_cluster_version_5_while_controller_waits_for_lost_voter() {
+    let mut cluster = start_cluster_at_version_5();
+    let model = BucketModel::create(&cluster.connect_http(0));
+    let (path, _, process) = start_added_node(&cluster, "b", 16);
+    cluster.wait_for_plan(|plan| {
+        plan["nodes"][3]["replica_count"].as_u64() > Some(1)
+            && plan["move_count"] == 0
+            && plan["planned_changes"] == json!([])
+    });
+    cluster.run_admin("configure --pause-repair").expect_success();
+    cluster.wait_until_replicated();
+    let status = cluster.connect_http(0).call_operation("get_status", json!({})).expect_success();
+    // After a power loss, two voters of the controller return, and one of some object shards.
+    let pids = cluster.nodes.iter().map(|node| node.pid).chain([process.0.id()]);
+    pids.for_each(|pid| send_signal(pid, Signal::STOP));
+    (0..3).for_each(|index| cluster.kill_node(index));
+    drop(process);
+    cluster.restart_node(0);
+    let is_controller_moved = get_array(&status["controller"]["voters"]).contains(&json!(4));
+    let _process = is_controller_moved.then(|| start_node(&path));
+    if !is_controller_moved {
+        cluster.restart_node(1);
+    }
+    wait_until(|| {
+        let output = cluster.run_cli(&["admin", "recover", "--accept-data-loss"]);
+        assert!(!output.stdout.contains("cannot read the catalog"), "{output:?}");
+        if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    model.check_keys(&cluster.connect_http(0));
+}
