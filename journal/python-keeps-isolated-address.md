@@ -27,3 +27,15 @@ Demoting it was rejected: an unavailable shard would demote all live addresses, 
 **Cost.** While a shard is unavailable, a name with several addresses reopens its connections once per attempt.
 
 **Test.** `test_rotate_among_undemoted_addresses_that_serve_only_some_requests`.
+
+## All other addresses are demoted
+
+**Found by** an independent model-run review of that fix. After each of three proxies had restarted once, the same cut failed 68 gets in 20 s.
+
+**Cause.** A demotion never ended while one address served, so no other address could replace it.
+
+**Fix.** A slow failure that finds no other address ends the demotions that are at least 30 s old. No get then failed.
+
+**Cost.** While a shard is unavailable and all other addresses are lost, calls dial those once in 30 s. For 30 s after its restart, a proxy replaces no other.
+
+**Test.** `test_return_to_an_address_that_was_demoted_long_ago`.

@@ -146,3 +146,19 @@ def test_rotate_among_undemoted_addresses_that_serve_only_some_requests(monkeypa
         assert resolver.is_left(failing) and not resolver.is_left(expected)
     resolver.demote_address(second)
     assert not resolver.is_left(first)
+
+
+@pytest.mark.parametrize(("age_s", "is_left"), [(5, False), (60, True)])
+def test_return_to_an_address_that_was_demoted_long_ago(monkeypatch, age_s, is_left):
+    now_s, (current, restarted) = [0.0], [("127.0.0.1", port) for port in (1, 2)]
+    addresses = [(*ADDRESSES[0][:-1], address) for address in (current, restarted)]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_arguments, **_options: addresses)
+    monkeypatch.setattr(time, "monotonic", lambda: now_s[0])
+    resolver = Resolver("nodes.invalid", 1)
+    resolver.resolve_host(TIMEOUT_S)
+    resolver.demote_address(restarted)
+    now_s[0] = age_s
+    resolver.record_service(current, age_s - 1)
+    resolver.record_unresponsive(current, age_s - 2)
+    assert resolver.is_left(current) == is_left
+    assert resolver.sort_addresses(addresses)[0][-1] == (restarted if is_left else current)

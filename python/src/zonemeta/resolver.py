@@ -22,6 +22,8 @@ SocketAddress = tuple[Any, ...]
 Address = tuple[socket.AddressFamily, socket.SocketKind, int, str, Any]
 # A host that has resolved before waits at most this long for its current addresses.
 MAX_REFRESH_WAIT_S = 0.1
+# An address that was demoted this long ago may replace one that serves only some requests.
+MIN_DEMOTION_AGE_S = 30
 
 
 class Resolver:
@@ -56,8 +58,12 @@ class Resolver:
             self.demote_address(address)
         # Attempts that overlap change the address once.
         elif max((times := self._left_at).values(), default=-math.inf) <= sent_at:
-            current = [entry[-1] for entry in self._addresses]
-            self._left_at = {other: times[other] for other in current if other in times} | {address: time.monotonic()}
+            current, now = [entry[-1] for entry in self._addresses], time.monotonic()
+            self._left_at = {other: times[other] for other in current if other in times} | {address: now}
+            # Restarts leave all other addresses demoted, although they have long recovered.
+            if not self.is_left(address):
+                demotions = self._demoted_at.items()
+                self._demoted_at = {other: since for other, since in demotions if now - since < MIN_DEMOTION_AGE_S}
 
     def demote_address(self, address: SocketAddress) -> None:
         """Makes `address` the last choice. Otherwise a hung first address would hide all others of the host."""
