@@ -12,4 +12,7 @@ Once the earlier condition holds, the leader of a shard without such an entry ge
 
 **Cost.** An idle shard commits one entry early in the outage. The second failure's check of 5 s still asks only for a serving leader, and is followed by puts.
 
+**Review.** An independent model-run review measured that the wait for commits postponed the survivors' power loss, typically from 5.0 to 5.1 s into the outage. That delay now counts from the earlier condition again
+(`restart_survivors_without_a_delay_by_the_commit_probes`).
+
 **Test.** `reject_service_without_a_commit`. With this check, seed 41816 passes at `9bf18dd` after one waiver.

@@ -77,7 +77,7 @@ impl World {
     }
 
     fn restart_survivors(&mut self, survivors: &[usize]) -> CheckResult {
-        let silent_since = (self.get_time() - SECOND).max(self.get_last_delivery_time());
+        let silent_since = (self.service_confirmed_at - SECOND).max(self.get_last_delivery_time());
         self.run_until(silent_since + RESTART_DELAY, |_| false)?;
         tracing::info!("FAULT power loss during the outage");
         self.faults.add_count("power_loss_during_outage", 1);
@@ -104,6 +104,7 @@ impl World {
         if !self.run_until(deadline, |world| world.invariants.available_at > start_time + SECOND)? {
             return Ok(None);
         }
+        self.service_confirmed_at = self.get_time();
         loop {
             let replicas = self.list_worker_replicas();
             last_indexes.retain(|&id, &mut index| {
@@ -283,6 +284,17 @@ mod tests {
             let uncommitted_count = world.wait_for_commits().unwrap().unwrap().len();
             assert_eq!(uncommitted_count, if has_quorum { 0 } else { shard_count });
         }
+    }
+
+    #[test]
+    fn restart_survivors_without_a_delay_by_the_commit_probes() {
+        let mut world = start_cluster(Some(2));
+        world.run_until(world.get_last_delivery_time(), |_| false).unwrap();
+        let start_time = world.get_time();
+        assert_eq!(world.wait_for_commits(), Ok(Some(Vec::new())));
+        world.restart_survivors(&[]).unwrap();
+        let delay = world.get_time() - start_time;
+        assert!((RESTART_DELAY..RESTART_DELAY + PROBE_INTERVAL).contains(&delay), "delay={delay}");
     }
 
     #[test]

@@ -69,6 +69,8 @@ pub struct World {
     pub waits: WaitCauses,
     /// Every fault ends by this time, and so does the random workload.
     pub faults_end_time: Nanos,
+    /// When the latest check of the zone outage found a serving leader in every shard, before it waited for commits.
+    pub service_confirmed_at: Nanos,
     pub faults: Counters,
     pub activity: Counters,
     event_count: u64,
@@ -104,6 +106,7 @@ impl World {
             invariants: Invariants::default(),
             waits: WaitCauses::default(),
             faults_end_time: scenario.faults_start_time + scenario.faults_duration,
+            service_confirmed_at: 0,
             faults: Counters::default(),
             activity: Counters::default(),
             event_count: 0,
