@@ -100,11 +100,13 @@ impl ObjectMachine {
         {
             return Ok(self.record_outcome(evaluation, build_outcome(&record.packed.stamp), Vec::new()));
         }
-        if !is_condition_met(*condition, record) {
-            return Ok(self.record_outcome(evaluation, WriteOutcome::PreconditionFailed, Vec::new()));
-        }
         let get_related =
             || rows.related.as_deref().expect("the lookup reads the related rows of a new write");
+        // `NoSuchUpload` takes precedence, because a failed condition means that the upload stays open.
+        let lacks_upload = matches!(mutation, Mutation::CompleteUpload(_)) && get_related().upload.is_none();
+        if !lacks_upload && !is_condition_met(*condition, record) {
+            return Ok(self.record_outcome(evaluation, WriteOutcome::PreconditionFailed, Vec::new()));
+        }
         match mutation {
             Mutation::Put(content) => self.put_record(evaluation, content),
             Mutation::Delete => self.delete_record(evaluation),

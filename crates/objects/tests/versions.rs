@@ -147,6 +147,29 @@ fn reject_an_import_that_would_exhaust_the_shard_counter() {
     );
 }
 
+/// `PreconditionFailed` would tell the caller that the upload is still open.
+#[test]
+fn report_closed_upload_before_failed_condition() {
+    let mut shard = Shard::new();
+    get_version(execute_mutation(&mut shard, "key", false, build_mutation(&[])));
+    let creation = Mutation::CreateUpload { metadata: BTreeMap::new() };
+    let upload_id = get_version(execute_mutation(&mut shard, "key", false, creation));
+    let complete_upload = |shard: &mut Shard| {
+        let parts = vec![PartReference { part_number: 1, checksum: HexBytes::default() }];
+        let completion = Box::new(UploadCompletion { upload_id, parts, checksum: HexBytes::default() });
+        let uuid = shard.generate_uuid();
+        shard.execute_request(build_write(
+            "key",
+            uuid,
+            Condition::IfAbsent,
+            Mutation::CompleteUpload(completion),
+        ))
+    };
+    assert_eq!(complete_upload(&mut shard), build_answer(WriteOutcome::PreconditionFailed));
+    get_version(execute_mutation(&mut shard, "key", false, Mutation::AbortUpload { upload_id }));
+    assert_eq!(complete_upload(&mut shard), build_answer(WriteOutcome::Failed(WriteFailure::NoSuchUpload)));
+}
+
 #[test]
 fn complete_an_upload_of_the_maximum_size_in_one_bounded_entry() {
     let (mut shard, key) = (Shard::new(), "k".repeat(MAX_KEY_BYTES));

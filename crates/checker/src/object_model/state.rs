@@ -235,6 +235,11 @@ impl KeyState {
     fn find_failure(&self, condition: Condition, mutation: &Mutation) -> Option<ErrorCode> {
         let current = self.find_record(None).map(|(version, _)| version);
         match (condition, mutation) {
+            (_, Mutation::CompleteUpload(completion))
+                if !self.uploads.contains_key(&completion.upload_id) =>
+            {
+                Some(ErrorCode::NoSuchUpload)
+            }
             (Condition::IfAbsent, _) if current.is_some() => Some(ErrorCode::PreconditionFailed),
             (Condition::IfVersion(version), _) if current != Some(version) => {
                 Some(ErrorCode::PreconditionFailed)
@@ -246,10 +251,10 @@ impl KeyState {
             (_, Mutation::PutPart { upload_id, .. } | Mutation::AbortUpload { upload_id }) => {
                 (!self.uploads.contains_key(upload_id)).then_some(ErrorCode::NoSuchUpload)
             }
-            (_, Mutation::CompleteUpload(completion)) => match self.uploads.get(&completion.upload_id) {
-                None => Some(ErrorCode::NoSuchUpload),
-                Some(upload) => upload.build_content(completion).is_none().then_some(ErrorCode::InvalidPart),
-            },
+            (_, Mutation::CompleteUpload(completion)) => self.uploads[&completion.upload_id]
+                .build_content(completion)
+                .is_none()
+                .then_some(ErrorCode::InvalidPart),
             _ => None,
         }
     }
