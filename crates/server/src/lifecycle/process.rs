@@ -1,7 +1,7 @@
 //! Process-wide concerns: threads, signals, exit and restart.
 
 use std::os::unix::process::CommandExt;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -20,8 +20,11 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
 const REDIRECT_TIME: Duration = Duration::from_millis(200);
 /// Bounds the report of a panic, which blocks while standard error does.
 const PANIC_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+const STOP_SIGNALS: [libc::c_int; 2] = [libc::SIGTERM, libc::SIGINT];
 
 static RESTART_REQUEST: Once = Once::new();
+/// Set in the signal handler itself, because the `signals` thread may not run before a restart.
+static HAS_STOP_SIGNAL: AtomicBool = AtomicBool::new(false);
 static PANIC: Once = Once::new();
 
 /// Makes a panic in any thread or task abort the process, and SIGTERM and SIGINT end it.
@@ -51,6 +54,10 @@ pub(crate) fn install_handlers(drain: impl Future<Output = ()> + Send + 'static)
         let _context = runtime.enter();
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
     };
+    for number in STOP_SIGNALS {
+        // SAFETY: An atomic store is async-signal-safe.
+        unsafe { signal_hook_registry::register(number, || HAS_STOP_SIGNAL.store(true, Ordering::SeqCst)) }?;
+    }
     spawn_thread("signals".into(), move || {
         let mut receive_signal = async || {
             tokio::select! {
@@ -119,6 +126,7 @@ fn exit_process(status: i32) -> ! {
 }
 
 /// Runs the same command under the same process ID. Sockets and the directory lock close on exec.
+/// After SIGTERM or SIGINT, exits with status 0 instead.
 pub(crate) fn restart_process() -> ! {
     RESTART_REQUEST.call_once(|| {});
     loop {
@@ -135,6 +143,14 @@ fn start_restart_thread() -> anyhow::Result<()> {
     let parent_death_signal = parent_process_death_signal().ok().flatten();
     spawn_thread("restart".into(), move || {
         RESTART_REQUEST.wait();
+        // The new program would not know of a signal that this one has handled.
+        for number in STOP_SIGNALS {
+            // SAFETY: The default action needs no handler.
+            unsafe { libc::signal(number, libc::SIG_DFL) };
+        }
+        if HAS_STOP_SIGNAL.load(Ordering::SeqCst) {
+            exit_process(0);
+        }
         _ = set_parent_process_death_signal(parent_death_signal);
         let mut arguments = std::env::args_os();
         let mut command = std::process::Command::new(&executable_path);
@@ -195,6 +211,23 @@ mod tests {
             start_restart_thread().unwrap();
             restart_process();
         }
+    }
+
+    /// Runs itself in a child process, which requests a restart while it drains.
+    #[test]
+    fn exit_instead_of_restarting_after_a_signal() {
+        const PATH_VARIABLE: &str = "ZONEMETA_TEST_SIGNAL_MARKER";
+        let Some(path) = std::env::var_os(PATH_VARIABLE) else {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+            command.arg("exit_instead_of_restarting_after_a_signal").env(PATH_VARIABLE, file.path());
+            return assert_eq!(command.output().unwrap().status.code(), Some(0));
+        };
+        std::fs::remove_file(path).expect("the process starts only once");
+        install_handlers(std::future::pending()).unwrap();
+        // SAFETY: `raise` has no preconditions. It returns after the signal's handler.
+        unsafe { libc::raise(libc::SIGTERM) };
+        restart_process();
     }
 
     /// Runs itself in a child process, which appends its nice value to a file before and after one restart.
