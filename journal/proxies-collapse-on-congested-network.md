@@ -17,14 +17,14 @@ reach their target when the proxy sees half of it. The proxy's window stays open
 
 **Test.** `test_proxies_keep_serving_on_a_congested_network` was the expected failure.
 
-## Immediate retries
+## Still open: immediate retries
 
 An independent model-run review ran `congestion-immediate.toml --proxies 3`, with a zone paused in the surge's fifth second. From the surge's second second to its end, at most 5 of 10,800 operations succeeded per second,
 before and after this fix. 95% of the failures were `retry_later`, and service was normal 2 s after the surge.
 
 **Presumed cause.** Immediate retries bypass the callers' windows, so nothing shortens the queue, and the proxies' windows close. A request does not carry its retry policy, so a proxy cannot treat them differently.
 
-**A prototype.** Two changes:
+**An attempt, not yet kept.** Two changes:
 
 1. While `should_coalesce_packets` holds for a proxy's client, `get_write_interval` in `proxy/native.rs` spaces the writes to a caller by the window's `shared_delay`, up to 255 ms.
 2. The proxy's calls bypass its window: `needs_admission` is false.
@@ -41,15 +41,7 @@ One run each, on four reserved cores. The experiment disabled the window of ever
 Four runs had at least 20,166 successes in seconds 12 and 13, and one with backoff kept 2,300 per second. With no interval, or at most 36 ms, those two seconds had about 200.
 It was tested only together with [an attempt at the partition](partition-during-surge.md) that failed. HTTP callers would yield to native ones, which was not measured.
 
-**Fix.** Both changes, but only the operations of native callers bypass the window, and only while `should_coalesce_packets` holds. The interval is at most half the timeout of the caller's latest operation.
-On a busy machine:
+**A fix that was reverted.** `d31d0be9` had both changes, but only native callers' operations bypassed the window, and only while `should_coalesce_packets` held. In three runs, 9,936 to 10,249 operations succeeded in second 12.
+An independent model-run review then limited the proxies' own links to 2 Mbit/s, with a long queue. Nothing succeeded for 11 s, against about 700 operations/s before. Presumably only the proxy's window bounds that queue when callers bypass theirs.
 
-| Native callers bypass the window | Runs | Successes in second 12 | Timed out, of 96,208 | With backoff: timed out, of 149,271 (one run) |
-|---|--:|--:|--:|--:|
-| Never, and no spacing | 1 | 1 | 7,550, and 79,702 rejected | 5 |
-| Always | 3 | 8,132 to 9,401 | 18,313 to 21,311 | 111 |
-| While all paths queue | 3 | 9,936 to 10,249 | 7,751 to 10,928 | 34 |
-
-**Cost.** While all paths queue, a response can wait 255 ms, and the buckets of different native callers do not take turns at the proxy. Their requests still fill its window, so HTTP callers and lookups of uncached buckets yield to them; that was not measured.
-
-**Tests.** `test_proxies_serve_immediate_retries_on_a_congested_network` was the expected failure. Also `bypass_the_window_only_for_forwarded_operations_while_all_paths_queue`.
+**Test.** `test_proxies_serve_immediate_retries_on_a_congested_network` is the expected failure.

@@ -23,12 +23,6 @@ def test_proxies_keep_serving_on_a_congested_network(tmp_path):
     assert sum(row["succeeded"] for row in rows if row["second"] >= 20) >= 5 * 500
 
 
-def test_proxies_serve_immediate_retries_on_a_congested_network(tmp_path):
-    rows = run_workload("congestion-immediate", tmp_path, "--proxies", "3", "--duration-s", "14")["seconds"]
-    # The network carries over 2,000 operations/s, and 10,800 are offered from second 10 on.
-    assert sum(row["succeeded"] for row in rows if row["second"] >= 12) >= 2 * 500
-
-
 def test_accept_puts_during_row_repair_on_half_full_disk():
     check_script("storage/row_repair_fills_disk")
 

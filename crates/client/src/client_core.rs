@@ -60,7 +60,7 @@ impl ClientCore {
         self.start_operation(now, operation, options, false)
     }
 
-    /// With `is_forwarded`, the calls may bypass the window, and the output of `GetObject` may be the reply of the node.
+    /// With `is_forwarded`, the output of `GetObject` may be the reply of the node.
     pub(crate) fn start_operation(
         &mut self,
         now: Now,
@@ -76,8 +76,7 @@ impl ClientCore {
         if is_forwarded && let Task::Object(task) = &mut task {
             task.keep_record_packed();
         }
-        let bypasses_window = is_forwarded && self.should_coalesce_packets();
-        let progress = Progress::new(options, now.monotonic, bypasses_window);
+        let progress = Progress::new(options, now.monotonic);
         let key = self.operations.insert(RunningOperation { task, progress, size_bytes });
         self.outstanding_bytes += size_bytes;
         match validation.and_then(|()| self.admit_operation(key)) {
@@ -169,11 +168,6 @@ impl ClientCore {
     /// Returns the mean queueing delay to which the window reacts.
     pub(crate) fn get_queueing_delay(&self) -> Duration {
         self.router.core_context.window.estimator.mean.queueing_delay
-    }
-
-    /// Returns the queueing delay that the paths to all nodes have in common.
-    pub(crate) fn get_shared_delay(&self) -> Duration {
-        self.router.core_context.window.estimator.shared_delay
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect> {
@@ -308,64 +302,5 @@ fn parse_lookup_reply(source: Source, reply: Result<Reply, Failure>) -> Result<C
         (Source::Node, Ok(Reply::CachedBucket(Some(entry)))) => Ok(*entry),
         (Source::Node, _) => Ok(CatalogEntry::default()),
         (Source::Controller, reply) => expect_entry(reply),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use zonemeta_protocol::{
-        BucketId, BucketInfo, BucketLayout, ClusterId, NodeId, NodeInfo, Position, PositionRange,
-        RequestBody, SLOT_COUNT, ShardDescriptor, ShardId, Timestamp,
-    };
-
-    use super::*;
-
-    /// Returns how many of 100 lookups a client sends to a shard that answers none.
-    fn count_sent_lookups(is_forwarded: bool, shared_delay: Duration) -> usize {
-        let build_shard = |id, end| ShardDescriptor {
-            id: ShardId(id),
-            range: PositionRange { start: Position::from_slot(0), end: Position::from_slot(end) },
-            nodes: std::iter::once(NodeId(1)).collect(),
-            ..ShardDescriptor::default()
-        };
-        let map = Arc::new(ClusterMap {
-            cluster_id: ClusterId(1),
-            version: 1,
-            nodes: vec![NodeInfo { id: NodeId(1), zone: "zone-1".into(), address: "node-1:1".into() }],
-            controller: build_shard(0, 0),
-            shards: vec![build_shard(1, SLOT_COUNT)],
-        });
-        let current = Some(BucketInfo::new(BucketLayout::new(BucketId(1), 2), Timestamp(0), 0));
-        let entry = CatalogEntry { name: "photos".into(), version: 1, current, ..CatalogEntry::default() };
-        let now = Now { monotonic: MonotonicTime(1_000_000_000), wall_ms: 1_800_000_000_000 };
-        let mut core = ClientCore::new(CoreSettings::new(vec!["node-1:1".into()]), 1);
-        core.router.core_context.window.estimator.shared_delay = shared_delay;
-        for index in 0..100 {
-            let operation = Operation::GetObject { bucket: "photos".into(), key: format!("key-{index}") };
-            core.start_operation(now, operation, Options::default(), is_forwarded);
-        }
-        let mut lookup_count = 0;
-        while let Some(effect) = core.poll_effect() {
-            let Effect::Send { connection, request } = effect else { continue };
-            let reply = match request.body {
-                RequestBody::Ping => Reply::Pong,
-                RequestBody::GetMap { .. } => Reply::Map(map.clone()),
-                RequestBody::Shard(..) => {
-                    lookup_count += 1;
-                    continue;
-                }
-                _ => Reply::CachedBucket(Some(Box::new(entry.clone()))),
-            };
-            core.handle_response(now, connection, Response::new(request.id, Ok(reply)));
-        }
-        lookup_count
-    }
-
-    #[test]
-    fn bypass_the_window_only_for_forwarded_operations_while_all_paths_queue() {
-        let long_delay = Duration::from_millis(500);
-        assert_eq!(count_sent_lookups(true, long_delay), 100);
-        assert!((1..50).contains(&count_sent_lookups(false, long_delay)));
-        assert!((1..50).contains(&count_sent_lookups(true, Duration::ZERO)));
     }
 }

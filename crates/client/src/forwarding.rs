@@ -53,12 +53,6 @@ pub struct Forwarder<'a> {
 }
 
 impl Forwarder<'_> {
-    /// Returns the queueing delay to the nodes while all paths queue for longer than a window allows, and otherwise zero.
-    pub fn get_excessive_delay(&self) -> Duration {
-        let core = &self.driver.core;
-        if core.should_coalesce_packets() { core.get_shared_delay() } else { Duration::ZERO }
-    }
-
     pub fn start_operation(
         &mut self,
         operation: Operation,

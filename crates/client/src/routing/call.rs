@@ -92,7 +92,7 @@ impl CallRequest {
 
 /// Who receives the result of a call.
 pub(crate) enum Owner {
-    Operation { key: OperationKey, tag: u32, is_first_call: bool, bypasses_window: bool },
+    Operation { key: OperationKey, tag: u32, is_first_call: bool },
     BucketLookup(LookupKey),
     CatalogPrefetch,
     MapFetch,
@@ -160,7 +160,6 @@ impl Call {
     ) -> Call {
         Call {
             needs_admission: options.retry == RetryPolicy::Backoff
-                && !matches!(owner, Owner::Operation { bypasses_window: true, .. })
                 && (matches!(request, CallRequest::Positioned(_) | CallRequest::Forwarded(..))
                     || matches!(owner, Owner::BucketLookup(_) | Owner::CatalogPrefetch)),
             request,

@@ -28,9 +28,6 @@ pub(crate) struct Progress {
     pub attempts: AttemptCounts,
     /// The latest wait.
     pub wait: Wait,
-    /// Set if a proxy began the operation for a native caller while all paths queued. That caller has its own window,
-    /// and the proxy's rejections would take as many packets as answers.
-    bypasses_window: bool,
     deadline: MonotonicTime,
     /// The start of the first wait since the latest call.
     waiting_since: Option<MonotonicTime>,
@@ -40,12 +37,11 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    pub fn new(options: Options, now: MonotonicTime, bypasses_window: bool) -> Progress {
+    pub fn new(options: Options, now: MonotonicTime) -> Progress {
         Progress {
             options,
             attempts: AttemptCounts::default(),
             wait: Wait::Map,
-            bypasses_window,
             deadline: now + options.timeout,
             waiting_since: None,
             timer: TimerKey::default(),
@@ -98,12 +94,7 @@ impl Context<'_> {
 
     pub fn start_call_with_options(&mut self, tag: u32, request: CallRequest, mut options: Options) {
         options.timeout = options.timeout.min(self.get_remaining_time());
-        let owner = Owner::Operation {
-            key: self.key,
-            tag,
-            is_first_call: self.progress.calls.is_empty(),
-            bypasses_window: self.progress.bypasses_window,
-        };
+        let owner = Owner::Operation { key: self.key, tag, is_first_call: self.progress.calls.is_empty() };
         let call = self.router.start_call(request, options, owner);
         self.progress.calls.push(call);
         self.progress.waiting_since = None;

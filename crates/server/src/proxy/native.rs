@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use zonemeta_client::{Client, ForwardedRequest, Forwarder, Options, PROXY_REFUSAL, ReplySink};
@@ -32,8 +32,6 @@ struct CallerConnection {
     responses: Arc<ResponseQueue>,
     /// Whether an operator command has been sent on to the caller's next proxy since this one was last ready.
     has_refused_command: AtomicBool,
-    /// [`Forwarder::get_excessive_delay`] at the latest operation, up to half its timeout and 255 ms.
-    network_delay_ms: AtomicU8,
 }
 
 struct ResponseQueue(FrameSender, Arc<Proxy>);
@@ -56,7 +54,6 @@ impl Proxy {
             role: frontend.limit_role(stream.remote_role),
             responses: Arc::new(ResponseQueue(responses, self)),
             has_refused_command: false.into(),
-            network_delay_ms: 0.into(),
         };
         let Err(error) = tokio::select! {
             biased;
@@ -86,9 +83,8 @@ impl CallerConnection {
 
     /// A caller without another request in progress never waits.
     fn get_write_interval(&self) -> Option<Duration> {
-        let delay_ms = load::get_max_delay_ms().max(self.network_delay_ms.load(Ordering::Relaxed));
         // The runtime's timers round up by a millisecond.
-        let interval_ms = delay_ms.checked_sub(1)?;
+        let interval_ms = load::get_max_delay_ms().checked_sub(1)?;
         (Arc::strong_count(&self.responses) > 1).then_some(Duration::from_millis(interval_ms.into()))
     }
 
@@ -142,8 +138,6 @@ impl CallerConnection {
             .map_err(|error| Rejection::PermissionDenied(error.message))?;
         let timeout = Duration::from_millis(MAX_TIMEOUT_MS.min(timeout_ms.into()));
         let options = Options::with_timeout(timeout - MAX_RESPONSE_MARGIN.min(timeout / 20));
-        let delay_ms = forwarder.get_excessive_delay().min(timeout / 2).as_millis();
-        self.network_delay_ms.store(delay_ms.try_into().unwrap_or(u8::MAX), Ordering::Relaxed);
         forwarder.start_operation(operation, options, id, self.responses.clone());
         Ok(())
     }
