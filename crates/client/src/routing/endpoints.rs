@@ -19,6 +19,8 @@ const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// Limits the dials of a client whose proxies all fail.
 const MAX_ADDRESS_CHANGE_INTERVAL: Duration = Duration::from_secs(2);
+/// As long as a silent connection lasts by default.
+const SILENCE_CHANGE_INTERVAL: Duration = Duration::from_secs(15);
 
 impl Router {
     fn list_endpoints(&self) -> Vec<PeerIndex> {
@@ -103,11 +105,8 @@ impl Router {
         }
     }
 
-    /// Call when `proxy` refuses, is suspect or lets an operation time out, because one host name can stand for several proxies.
-    /// The changes back off, in case all fail. With `is_forced`, the change also interrupts the calls for which
-    /// [`needs_connection`] holds.
-    pub(super) fn change_proxy_address(&mut self, proxy: PeerIndex, is_forced: bool) {
-        let Some(connection) = self.peers[proxy].connection.filter(|_| self.is_proxied()) else { return };
+    /// Call when `proxy` refuses or lets an operation time out. The changes back off, in case all proxies fail.
+    pub(super) fn change_proxy_address(&mut self, proxy: PeerIndex) {
         let now = self.get_time();
         let (failing_since, due_at) = (self.peers[proxy].address_change_times)
             .filter(|&(_, due_at)| now < due_at + MAX_ADDRESS_CHANGE_INTERVAL)
@@ -117,14 +116,30 @@ impl Router {
         }
         let interval = ((now - failing_since) / 2).clamp(MIN_ROUND_INTERVAL, MAX_ADDRESS_CHANGE_INTERVAL);
         self.peers[proxy].address_change_times = Some((failing_since, now + interval));
-        if is_forced
-            || !self
-                .copies
-                .iter_peer_copies(proxy)
-                .any(|(_, copy)| needs_connection(&self.calls[copy.call].request))
-        {
-            self.core_context.effects.push_back(Effect::ChangeAddress { connection });
+        if self.can_repeat_calls(proxy) {
+            self.request_address_change(proxy);
         }
+    }
+
+    /// Call when `proxy` has become suspect. It may only be transferring a large message, which must then complete on
+    /// the next connection.
+    pub(super) fn change_silent_proxy_address(&mut self, proxy: PeerIndex) {
+        let (now, peer) = (self.get_time(), &self.peers[proxy]);
+        if peer.established_at.is_some() && now >= peer.next_silence_change_at && self.can_repeat_calls(proxy)
+        {
+            self.peers[proxy].next_silence_change_at = now + SILENCE_CHANGE_INTERVAL;
+            self.request_address_change(proxy);
+        }
+    }
+
+    fn can_repeat_calls(&self, proxy: PeerIndex) -> bool {
+        !self.copies.iter_peer_copies(proxy).any(|(_, copy)| needs_connection(&self.calls[copy.call].request))
+    }
+
+    /// One host name can stand for several proxies. Does nothing if `peer` is a node.
+    pub(super) fn request_address_change(&mut self, peer: PeerIndex) {
+        let connection = self.peers[peer].connection.filter(|_| self.is_proxied());
+        self.core_context.effects.extend(connection.map(|connection| Effect::ChangeAddress { connection }));
     }
 
     /// Leaves a proxy at which an operation has failed. It may be cut off from that shard, or its own path congested.
@@ -137,7 +152,7 @@ impl Router {
             // A change of the address repeats all calls in progress, so a rejection for overload must cause none.
             let timeout = self.calls[copy.call].options.timeout;
             if self.get_time() - copy.sent_at >= timeout / 2 && !self.core_context.window.is_congested() {
-                self.change_proxy_address(copy.peer, false);
+                self.change_proxy_address(copy.peer);
             }
         }
     }

@@ -62,7 +62,7 @@ impl Router {
         }
         let is_redirect =
             matches!(response.result, Err(Rejection::NotLeader { .. } | Rejection::WrongShard(_)));
-        let is_refusal = response.result.as_ref().err() == Some(&PROXY_REFUSAL);
+        let is_refusal = self.is_proxied() && response.result.as_ref().err() == Some(&PROXY_REFUSAL);
         match (copy, response.result) {
             (Some(copy), _) if copy.is_probe && !is_redirect => {
                 self.record_service(copy, is_from_leader);
@@ -79,7 +79,7 @@ impl Router {
             (None, _) => {}
         }
         if is_refusal {
-            self.change_proxy_address(peer, false);
+            self.change_proxy_address(peer);
         }
         self.resume_peer_waiters(peer);
     }
@@ -132,9 +132,11 @@ impl Router {
         let has_long_read = copies.any(|(_, copy)| self.calls[copy.call].request.may_be_long_read());
         drop(copies);
         match self.peers.check_health(&mut self.core_context, peer, has_long_read) {
-            // The silence has lasted for `reconnect_after`.
-            Some(Escalation::Ping) if self.peers[peer].suspect_since.is_some() => {
-                self.change_proxy_address(peer, true)
+            // A dial has been silent for `reconnect_after`.
+            Some(Escalation::Ping)
+                if self.peers[peer].suspect_since.is_some() && self.peers[peer].established_at.is_none() =>
+            {
+                self.request_address_change(peer)
             }
             None | Some(Escalation::Ping) => {}
             Some(Escalation::Suspect) => {
@@ -142,11 +144,12 @@ impl Router {
                 // The copies stay outstanding, because the node may only be paused.
                 self.copies.list_peer_copies(peer).into_iter().for_each(|(_, copy)| self.fail_over(copy));
                 self.resume_peer_waiters(peer);
-                if self.peers[peer].established_at.is_some() {
-                    self.change_proxy_address(peer, false);
-                }
+                self.change_silent_proxy_address(peer);
             }
-            Some(Escalation::Close) => self.close_peer(peer),
+            Some(Escalation::Close) => {
+                self.request_address_change(peer);
+                self.close_peer(peer);
+            }
         }
     }
 

@@ -284,10 +284,25 @@ fn leave_silent_addresses_of_one_name() {
 fn repeat_command_at_next_address_only_after_long_silence() {
     let mut harness = connect_name(&[]);
     harness.silent_nodes.insert(1);
-    harness.submit(Operation::GetStatus);
+    harness.submit_with_options(Operation::GetStatus, Options::with_timeout(Duration::from_secs(60)));
     let first = harness.take_request(1);
     let second = harness.wait_for_request().expect("the command is repeated");
-    assert!(second.node == 2 && second.sent_at_ms >= first.sent_at_ms + 3_000, "{second:?}");
+    assert!(second.node == 2 && second.sent_at_ms >= first.sent_at_ms + 15_000, "{second:?}");
+}
+
+/// The response takes 6 s at every address, and delays the answers to pings.
+#[test]
+fn complete_slow_response_after_one_change_of_address() {
+    let mut harness = connect_name(&[]);
+    harness.submit_with_options(build_get(), Options::with_timeout(Duration::from_secs(20)));
+    harness.take_request(1);
+    harness.silent_nodes.insert(1);
+    let sent = harness.wait_for_request().expect("the get is repeated");
+    harness.silent_nodes = [sent.node].into();
+    harness.advance_time(6_000);
+    harness.assert_idle();
+    harness.answer(&sent, Ok(Reply::Record(None)));
+    assert_eq!(harness.take_error().code, ErrorCode::NoSuchKey);
 }
 
 #[test]
