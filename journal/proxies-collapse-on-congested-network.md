@@ -42,6 +42,6 @@ Four runs had at least 20,166 successes in seconds 12 and 13, and one with backo
 It was tested only together with [an attempt at the partition](partition-during-surge.md) that failed. HTTP callers would yield to native ones, which was not measured.
 
 **A fix that was reverted.** `d31d0be9` had both changes, but only native callers' operations bypassed the window, and only while `should_coalesce_packets` held. In three runs, 9,936 to 10,249 operations succeeded in second 12.
-An independent model-run review then limited the proxies' own links to 2 Mbit/s, with a long queue. Nothing succeeded for 11 s, against about 700 operations/s before. Presumably only the proxy's window bounds that queue when callers bypass theirs.
+An independent model-run review then limited the proxies' own links to 2 Mbit/s, with a long queue. Nothing succeeded for 11 s, against about 700 operations/s before. The cause is the bypass: with the spacing alone, that run was normal.
 
 **Test.** `test_proxies_serve_immediate_retries_on_a_congested_network` is the expected failure.
