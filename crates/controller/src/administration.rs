@@ -125,13 +125,15 @@ impl ControlMachine {
         for info in added {
             info.validate()?;
             let NodeInfo { id, zone, address } = &info;
+            let is_removed = self.topology.is_removed(*id);
             let problem = match nodes.iter().find(|node| node.id == *id || node.address == *address) {
                 Some(node) if *node == info => continue,
                 Some(node) => format!(
                     "node {id} at {address:?} conflicts with node {} at {:?} in zone {:?}; expected a new ID and address",
                     node.id, node.address, node.zone
                 ),
-                None if self.topology.is_removed(*id) => {
+                // A recovery can give voters to a removed node. The planner moves them only if it is registered.
+                None if is_removed && !self.has_replica_on(*id) => {
                     format!("node {id} was decommissioned; expected a new ID")
                 }
                 None if !zones.contains(zone) => format!("zone is {zone:?}; expected one of {zones:?}"),
@@ -139,13 +141,18 @@ impl ControlMachine {
                     validate_range("the number of nodes", nodes.len() + 1, 1, MAX_NODE_COUNT)?;
                     self.validate_voter_zones(&info, &nodes)?;
                     nodes.push(info.clone());
-                    changes.push(MapChange::Node { info, mode: NodeMode::Active });
+                    let mode = if is_removed { NodeMode::Decommissioning } else { NodeMode::Active };
+                    changes.push(MapChange::Node { info, mode });
                     continue;
                 }
             };
             return Err(Error::invalid_argument(problem));
         }
         Ok(changes)
+    }
+
+    fn has_replica_on(&self, node_id: NodeId) -> bool {
+        self.topology.get_map().iter_groups().any(|shard| shard.has_replica_on(node_id))
     }
 
     /// A node that is not registered has voters if a recovery of the controller has lost its registration.

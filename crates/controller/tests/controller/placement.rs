@@ -296,6 +296,37 @@ fn remove_only_decommissioned_nodes_without_replicas() {
 }
 
 #[test]
+fn decommission_removed_node_again_if_recovery_gives_it_a_voter() {
+    let mut controller = Controller::new(3);
+    let mut groups: Vec<_> = build_map(3).iter_groups().cloned().collect();
+    let node = build_node(4, &build_map(3).find_node(groups[1].nodes[0]).unwrap().zone, "node4:7400");
+    let list_modes_after_reports = |controller: &mut Controller, groups: &[ShardDescriptor]| {
+        for _ in 0..12 {
+            controller.send_report(2, 1, groups);
+            controller.run_ticks(1);
+        }
+        while controller.commit_proposal() {}
+        controller.change_leader(3);
+        let status = controller.fetch_status(PlacementRequest::GetStatus { change: None });
+        Vec::from_iter(status.nodes.iter().filter(|other| other.id == node.id).map(|other| other.mode))
+    };
+    controller.fetch_status(build_addition(node.clone()));
+    let change = ClusterChange::SetNodeMode { node_ids: vec![node.id], mode: NodeMode::Decommissioning };
+    controller.fetch_status(PlacementRequest::ChangeCluster(change));
+    assert_eq!(list_modes_after_reports(&mut controller, &groups), []);
+
+    let replaced_id = std::mem::replace(&mut groups[1].nodes[0], node.id);
+    groups[1].generation += 1;
+    controller.send_report(2, 1, &groups);
+    controller.fetch_status(build_addition(node.clone()));
+    assert_eq!(list_modes_after_reports(&mut controller, &groups), [NodeMode::Decommissioning]);
+
+    (groups[1].nodes[0], groups[1].generation) = (replaced_id, groups[1].generation + 1);
+    assert_eq!(list_modes_after_reports(&mut controller, &groups), []);
+    assert!(controller.execute_placement(build_addition(node)).is_err());
+}
+
+#[test]
 fn store_addresses_of_removed_nodes_from_version_6_on() {
     let mut controller = Controller::new(3);
     let groups: Vec<_> = build_map(3).iter_groups().cloned().collect();
