@@ -7,7 +7,7 @@ In the worst run, 1,000 gets/s succeeded. Other callers' requests with a `timeou
 
 **Cause.** While calls waited for memory, only bodies of 256 KiB or more were refused before parsing. A batch has 45 KB, and the backlog limiter counts it as one request.
 
-**Fix.** After a call of 4 KiB or more finds no memory, the next 64 such bodies of its connection are refused unparsed, as long as the queue is half full.
+**Fix.** After a call of 4 KiB or more finds no memory, the next 64 such bodies of its connection that name its bucket are refused unparsed, as long as the queue is half full.
 
 | Three pairs of runs on a busy machine | Before | After |
 |---|---|---|
@@ -16,7 +16,7 @@ In the worst run, 1,000 gets/s succeeded. Other callers' requests with a `timeou
 
 **Rejected.** A lower limit for all connections would refuse other buckets' batches too. Weighting the backlog by size would reject batches that a node can serve.
 
-**Cost.** A connection that mixes buckets can have another bucket's batches refused during the overload.
+**Cost.** On such a connection, another bucket's body is also refused if one of its strings equals the overloaded bucket's name.
 
 **Limits.** A caller that opens a connection for each retry is not covered. The flooding callers still saw several seconds per call, which includes their TLS handshakes.
 

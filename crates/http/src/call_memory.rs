@@ -4,7 +4,7 @@
 //! part of the budget, and its other calls wait behind it, not in front of other buckets.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -14,13 +14,14 @@ use zonemeta_protocol::limits::{MAX_KEY_BYTES, MAX_PAGE_ENTRIES};
 use zonemeta_protocol::{Error, ErrorCode, ListObjects, Operation};
 
 use crate::Call;
+use crate::failure::truncate_text;
 
 /// The total budget, as a multiple of one bucket's.
 const BUCKET_SHARE_COUNT: usize = 3;
 const MIN_REFUSED_BODY_BYTES: usize = 256 << 10;
-/// Replaces [`MIN_REFUSED_BODY_BYTES`] on a connection whose latest call found no memory.
+/// Replaces [`MIN_REFUSED_BODY_BYTES`] for the bucket of a connection's latest call, if that found no memory.
 const MIN_REFUSED_RETRY_BYTES: usize = 4 << 10;
-/// Such a connection has a body parsed again after this many refusals, because it may be for another bucket.
+/// Such a connection has a body parsed again after this many refusals, because the bucket may have memory again.
 const MAX_UNPARSED_RETRY_COUNT: u8 = 64;
 /// Smaller calls need no reservation. The limit on requests in progress bounds their total.
 const MIN_RESERVED_BYTES: usize = 16 << 10;
@@ -48,21 +49,39 @@ pub(crate) struct CallMemory {
     buckets: Mutex<HashMap<String, Weak<Semaphore>>>,
 }
 
-/// How many more bodies of one connection may be refused from [`MIN_REFUSED_RETRY_BYTES`] on. Parsing each immediate
-/// retry of a batch would leave no processor time for the admitted ones.
+/// The bucket of a connection's latest call that found no memory, and how many more of its bodies may be refused from
+/// [`MIN_REFUSED_RETRY_BYTES`] on. Parsing each immediate retry of a batch would leave no processor time for the
+/// admitted ones.
 #[derive(Default)]
-pub(crate) struct RetryFilter(AtomicU8);
+pub(crate) struct RetryFilter(Mutex<Option<(String, u8)>>);
 
 impl RetryFilter {
-    pub fn record_reservation(&self, body_bytes: usize, is_refused: bool) {
+    pub fn record_reservation(&self, body_bytes: usize, call: &Call, is_refused: bool) {
         if body_bytes >= MIN_REFUSED_RETRY_BYTES {
-            self.0.store(if is_refused { MAX_UNPARSED_RETRY_COUNT } else { 0 }, Ordering::Relaxed);
+            let operation = is_refused.then(|| call.iter_operations().last()).flatten();
+            let bucket = operation.map(|operation| truncate_text(estimate_memory(operation).0).to_string());
+            *self.0.lock().unwrap() = bucket.map(|bucket| (bucket, MAX_UNPARSED_RETRY_COUNT));
         }
     }
 
-    fn take_refusal(&self) -> bool {
-        self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1)).is_ok()
+    fn take_refusal(&self, body: &[u8]) -> bool {
+        match &mut *self.0.lock().unwrap() {
+            Some((bucket, count @ 1..)) if contains_string(body, bucket) => {
+                *count -= 1;
+                true
+            }
+            _ => false,
+        }
     }
+}
+
+/// Whether `body` has `text` as a whole string: between quotes in JSON, or after its length in Protocol Buffers.
+fn contains_string(body: &[u8], text: &str) -> bool {
+    body.windows(text.len() + 2).any(|window| {
+        let (before, after) = (window[0], window[text.len() + 1]);
+        let is_delimited = (before, after) == (b'"', b'"') || usize::from(before) == text.len();
+        is_delimited && window[1..].starts_with(text.as_bytes())
+    })
 }
 
 /// Hold it while the call runs.
@@ -93,13 +112,13 @@ impl CallMemory {
     }
 
     /// Refuses a large body before the time and the memory are spent to parse it, if its call could likely not wait.
-    pub fn check_body_size(&self, size_bytes: usize, retries: &RetryFilter) -> Result<(), Error> {
+    pub fn check_body_size(&self, body: &[u8], retries: &RetryFilter) -> Result<(), Error> {
         let max_request_bytes =
             BUCKET_SHARE_COUNT * self.max_bucket_bytes / REQUEST_COPY_COUNT + self.max_waiting_bytes;
-        let is_refused = size_bytes >= MIN_REFUSED_RETRY_BYTES
+        let is_refused = body.len() >= MIN_REFUSED_RETRY_BYTES
             && (self.waiting.available_permits() < self.max_waiting_bytes / 2
                 || self.request_bytes.load(Ordering::Relaxed) >= max_request_bytes)
-            && (size_bytes >= MIN_REFUSED_BODY_BYTES || retries.take_refusal());
+            && (body.len() >= MIN_REFUSED_BODY_BYTES || retries.take_refusal(body));
         if is_refused { Err(self.build_limit_error()) } else { Ok(()) }
     }
 
@@ -161,7 +180,7 @@ impl CallMemory {
                 buckets.retain(|_, budget| budget.strong_count() > 0);
             }
             let budget = Arc::new(Semaphore::new(self.max_bucket_bytes));
-            buckets.insert(crate::failure::truncate_text(bucket).to_string(), Arc::downgrade(&budget));
+            buckets.insert(truncate_text(bucket).to_string(), Arc::downgrade(&budget));
             budget
         })
     }
@@ -233,20 +252,43 @@ mod tests {
         assert!(reserve_memory(Operation::ListBuckets).await.is_ok());
     }
 
+    /// Returns the bucket's field in JSON and in Protocol Buffers, each padded to the size of a batch.
+    fn build_bodies(bucket: &str) -> [Vec<u8>; 2] {
+        let fields =
+            [format!(r#"{{"bucket":"{bucket}""#), format!("\n{}{bucket}", bucket.len() as u8 as char)];
+        fields.map(|field| [field.as_bytes(), &[b' '; 45 << 10]].concat())
+    }
+
+    fn build_retry_filter(refused_bucket: &str) -> RetryFilter {
+        let call = Operation::GetObject { bucket: refused_bucket.into(), key: "key".into() }.into();
+        let retries = RetryFilter::default();
+        retries.record_reservation(45 << 10, &call, true);
+        retries
+    }
+
     #[test]
     fn refuse_retried_batches_unparsed_while_calls_wait() {
-        const BODY_BYTES: usize = 45 << 10;
-        let (memory, retries) = (CallMemory::new(64 << 20), RetryFilter::default());
-        retries.record_reservation(BODY_BYTES, true);
-        assert!(memory.check_body_size(BODY_BYTES, &retries).is_ok());
+        for body in build_bodies("flooded") {
+            let (memory, retries) = (CallMemory::new(64 << 20), build_retry_filter("flooded"));
+            assert!(memory.check_body_size(&body, &retries).is_ok());
 
-        let _waiting = memory.waiting.try_acquire_many(memory.max_waiting_bytes as u32).unwrap();
-        assert!(memory.check_body_size(BODY_BYTES, &RetryFilter::default()).is_ok());
-        assert!(memory.check_body_size(100, &retries).is_ok());
-        for _ in 0..MAX_UNPARSED_RETRY_COUNT {
-            assert_eq!(memory.check_body_size(BODY_BYTES, &retries).unwrap_err().code, ErrorCode::RetryLater);
+            let _waiting = memory.waiting.try_acquire_many(memory.max_waiting_bytes as u32).unwrap();
+            assert!(memory.check_body_size(&body, &RetryFilter::default()).is_ok());
+            assert!(memory.check_body_size(&body[..100], &retries).is_ok());
+            for _ in 0..MAX_UNPARSED_RETRY_COUNT {
+                assert_eq!(memory.check_body_size(&body, &retries).unwrap_err().code, ErrorCode::RetryLater);
+            }
+            assert!(memory.check_body_size(&body, &retries).is_ok());
         }
-        assert!(memory.check_body_size(BODY_BYTES, &retries).is_ok());
+    }
+
+    #[test]
+    fn parse_bodies_of_other_buckets_on_a_connection_with_retries() {
+        let (memory, retries) = (CallMemory::new(64 << 20), build_retry_filter("flooded"));
+        let _waiting = memory.waiting.try_acquire_many(memory.max_waiting_bytes as u32).unwrap();
+        for body in ["other", "flooded-2", "not-flooded"].into_iter().flat_map(build_bodies) {
+            assert!(memory.check_body_size(&body, &retries).is_ok());
+        }
     }
 
     #[tokio::test]

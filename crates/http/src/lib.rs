@@ -101,12 +101,12 @@ async fn serve_call(
     encode_body: fn(SuccessBody) -> Result<Vec<u8>, Error>,
 ) -> Result<EncodedBody, Error> {
     let body_bytes = request_body.len();
-    get_budgets().call_memory.check_body_size(body_bytes, &connection.retry_filter)?;
+    get_budgets().call_memory.check_body_size(&request_body, &connection.retry_filter)?;
     let (call, timeout) = parse_call(&request_body)?;
     drop(request_body);
     let mut timeout = connection.compute_remaining_time(timeout)?;
     let reservation = get_budgets().call_memory.reserve_memory(&call, &mut timeout).await;
-    connection.retry_filter.record_reservation(body_bytes, reservation.is_err());
+    connection.retry_filter.record_reservation(body_bytes, &call, reservation.is_err());
     let _permits = reservation?;
     // The response to a batch of writes can be large, and cannot be refused once they are executed.
     if matches!(call, Call::Batch(_)) {
