@@ -19,3 +19,4 @@ The full charge was rejected: a dozen listings would then use up the 64 MiB that
 requests is unchanged, so a batch to a name with thousands of deleted buckets can still exceed its timeout.
 
 **Test.** `limit_the_requests_of_concurrent_outcome_searches`.
+`known_issue_exceed_charged_memory_with_garbage_listings_of_recreated_bucket` is expected to fail: its 64 listings have 224,000 filter calls outstanding.

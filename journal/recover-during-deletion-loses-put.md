@@ -16,3 +16,4 @@
   The command's notice to upgrade covers those, and the buckets that a recovery of the controller loses.
 - **Test.** `acknowledge_no_put_after_recovery_during_deletion_at_cluster_version_5`, for an undecided, a committed and a finished deletion, and
   `write_fence_of_order_to_parent_and_to_child_of_missed_split`.
+  `known_issue_acknowledge_put_to_deleted_bucket_after_recovery_by_previous_release` shows the limit for a finished deletion, through a mock proxy of 0.2.0, and is expected to fail.

@@ -11,3 +11,4 @@
 - **Limit.** A node that is down or cut off for all of that time counts as lost, as a registered one does, and the command cannot name it. In a large cluster whose up-to-date nodes were all added meanwhile,
   12 s may not suffice. The manual therefore says to check the status first.
 - **Tests.** `keep_writes_on_added_nodes_that_survivor_does_not_know_at_start_of_recovery` and `repeat_survey_until_it_has_asked_the_nodes_of_the_latest_map`.
+  `known_issue_override_quorum_on_nodes_that_no_survivor_knows` shows the limit, and is expected to fail.

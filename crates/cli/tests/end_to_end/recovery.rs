@@ -6,18 +6,21 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
+use tokio::net::{TcpListener, TcpStream};
 use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_protocol::{
-    BucketLayout, BucketState, Condition, ControlRequest, ControlResponse, ErrorCode, Operation, Output,
-    PutObject, Reply, ShardId, ShardRequest,
+    BucketLayout, BucketState, Condition, ControlRequest, ControlResponse, ErrorCode, Hello, Operation,
+    Output, PutObject, Rejection, Reply, Request, RequestBody, Response, ShardId, ShardRequest,
 };
 use zonemeta_server::NodeConfig;
+use zonemeta_transport::{DialOptions, TransportError, accept, create_frame_queue, dial};
 
 use crate::cluster::DevCluster;
 use crate::compatibility::start_cluster_at_version_5;
 use crate::faults::BucketModel;
 use crate::http::{HttpClient, get_array, get_string};
 use crate::process::{ChildGuard, CommandOutput, PROGRAM, TIMEOUT, build_command, send_signal, wait_until};
+use crate::proxy::Proxy;
 
 /// A node that does not answer within the timeout counts as lost.
 fn run_recover(cluster: &DevCluster, arguments: &[&str]) -> CommandOutput {
@@ -122,13 +125,17 @@ fn create_fenced_bucket(cluster: &DevCluster, is_recorded: bool) -> String {
 }
 
 fn recover_every_shard(cluster: &DevCluster) {
+    recover_every_shard_with_arguments(cluster, &[]);
+}
+
+fn recover_every_shard_with_arguments(cluster: &DevCluster, arguments: &[&str]) {
     // A recovery that omits the controller waits for it until its timeout.
     wait_until(|| {
-        let output = run_recover(cluster, &["--dry-run"]);
+        let output = run_recover(cluster, &[arguments, &["--dry-run"]].concat());
         if output.stdout.contains("in the controller") { Ok(()) } else { Err(format!("{output:?}")) }
     });
     wait_until(|| {
-        let output = run_recover(cluster, &["--accept-data-loss", "--json"]);
+        let output = run_recover(cluster, &[arguments, &["--accept-data-loss", "--json"]].concat());
         // Only a repetition that finds no further shard without a leader omits `survivor` and reports the controller.
         let is_complete = output.stdout.contains(r#""recovered""#) && !output.stdout.contains("survivor");
         if output.exit_code == Some(0) && is_complete { Ok(()) } else { Err(format!("{output:?}")) }
@@ -136,7 +143,7 @@ fn recover_every_shard(cluster: &DevCluster) {
 }
 
 /// The survivor has the first `step_count` changes of a deletion to the catalog, but neither its fences nor its tombstones.
-fn put_during_recovery_that_loses_fence_at_version_5(step_count: usize) {
+fn put_during_recovery_that_loses_fence_at_version_5(step_count: usize, recover_shards: fn(&DevCluster)) {
     let mut cluster = start_cluster_at_version_5();
     let name = cluster.connect_http(0).create_bucket();
     let bucket_id = fetch_layout(&cluster, &name).bucket_id;
@@ -179,14 +186,68 @@ fn put_during_recovery_that_loses_fence_at_version_5(step_count: usize) {
         condition,
         request_id: None,
     }));
-    recover_every_shard(&cluster);
+    recover_shards(&cluster);
     let result = runtime.block_on(put).unwrap().map_err(|error| error.code);
     assert_eq!(result, Err(ErrorCode::NoSuchBucket), "the deletion may have found the shard empty");
 }
 
 #[test]
 fn acknowledge_no_put_after_recovery_during_deletion_at_cluster_version_5() {
-    (1..=3).for_each(put_during_recovery_that_loses_fence_at_version_5);
+    (1..=3).for_each(|step_count| {
+        put_during_recovery_that_loses_fence_at_version_5(step_count, recover_every_shard)
+    });
+}
+
+/// Forwards a connection to a proxy. Like release 0.2.0, it has wire version 5 and rejects `GetClusterVersion`.
+async fn relay_at_wire_version_5(socket: TcpStream, proxy_address: String) -> Result<(), TransportError> {
+    let hello = Hello { wire_version: 5, ..Hello::new(None, None) };
+    let mut caller = accept(socket, &hello, None).await?;
+    let mut proxy = dial(&proxy_address, &hello, &DialOptions::default()).await?;
+    let (requests, request_writer) = create_frame_queue(usize::MAX);
+    let (responses, response_writer) = create_frame_queue(usize::MAX);
+    tokio::spawn(request_writer.write_frames(proxy.write_half));
+    tokio::spawn(response_writer.write_frames(caller.write_half));
+    let rejections = responses.clone();
+    tokio::spawn(async move {
+        while let Ok(response) = proxy.reader.read_message::<Response>().await {
+            _ = responses.send_message(&response);
+        }
+    });
+    loop {
+        let request: Request = caller.reader.read_message().await?;
+        if let RequestBody::Execute(encoded) = &request.body
+            && let Ok(Operation::CallNode { body, .. }) = encoded.decode_operation()
+            && *body == RequestBody::GetClusterVersion
+        {
+            let rejection = Rejection::InvalidArgument("cannot decode the operation".into());
+            _ = rejections.send_message(&Response::new(request.id, Err(rejection)));
+        } else {
+            _ = requests.send_message(&request);
+        }
+    }
+}
+
+/// Without an answer to `GetClusterVersion`, the command omits the deletions from its orders, as for a survivor of 0.2.0.
+fn recover_every_shard_at_wire_version_5(cluster: &DevCluster) {
+    // The proxy does not become ready while no shard serves.
+    let proxy = Proxy::spawn_process(cluster.build_client_command(PROGRAM));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let (endpoint, proxy_address) = (listener.local_addr().unwrap().to_string(), proxy.address.clone());
+    runtime.spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(relay_at_wire_version_5(socket, proxy_address.clone()));
+        }
+    });
+    recover_every_shard_with_arguments(cluster, &["--endpoint", &endpoint]);
+}
+
+/// journal/recover-during-deletion-loses-put.md describes this limit.
+#[test]
+#[should_panic(expected = "the deletion may have found the shard empty\n  left: Ok(")]
+fn known_issue_acknowledge_put_to_deleted_bucket_after_recovery_by_previous_release() {
+    // The controller resumes an unfinished deletion, which would race with the put. This one is finished.
+    put_during_recovery_that_loses_fence_at_version_5(3, recover_every_shard_at_wire_version_5);
 }
 
 fn put_after_recovery_of_fenced_bucket_at_version_5(is_recorded: bool) {

@@ -617,6 +617,57 @@ mod tests {
         assert_eq!(survey_changing_registry(&[&[1, 2, 3, 4]]).unwrap_err(), "no node is known");
     }
 
+    /// Nodes 4 and 5 replaced nodes 2 and 3 while node 1 was down, and have not contacted it since. Nodes 2 and 3 run with
+    /// empty disks. journal/recover-ignores-unknown-nodes.md describes this limit.
+    #[test]
+    #[should_panic(expected = "the plan overrides the quorum on nodes 4 and 5")]
+    fn known_issue_override_quorum_on_nodes_that_no_survivor_knows() {
+        let call_node = async |NodeId(node_id), body| {
+            let is_serving = node_id > 3;
+            let (generation, ids) = if is_serving { (3, [1, 4, 5]) } else { (1, [1, 2, 3]) };
+            let descriptor =
+                ShardDescriptor { nodes: ids.map(NodeId).into(), ..build_descriptor(1, generation, None) };
+            let nodes =
+                ids.map(|id| NodeInfo { id: NodeId(id), zone: id.to_string(), address: String::new() });
+            Ok(match body {
+                RequestBody::InspectReplica { .. } if [2, 3].contains(&node_id) => {
+                    Reply::Inspection(Box::default())
+                }
+                RequestBody::GetMap { .. } => Reply::Map(
+                    ClusterMap {
+                        version: generation,
+                        nodes: nodes.into(),
+                        shards: vec![descriptor],
+                        ..Default::default()
+                    }
+                    .into(),
+                ),
+                RequestBody::InspectReplica { .. } => {
+                    let replica =
+                        ReplicaInspection { descriptor, is_complete: true, is_serving, ..Default::default() };
+                    Reply::Inspection(NodeInspection { replica: Some(replica), ..Default::default() }.into())
+                }
+                _ => Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers: Box::default() },
+            })
+        };
+        let plan_shard = async |node_ids: &[u16]| {
+            let list_node_ids =
+                async |_: Option<&ClusterMap>| Ok(node_ids.iter().copied().map(NodeId).collect());
+            let planner = RecoveryPlanner::survey_cluster(&call_node, list_node_ids).await.unwrap()?;
+            planner.plan_shard(ShardId(1)).await
+        };
+        let decision = plan_shard(&[1, 2, 3, 4, 5]).now_or_never().unwrap();
+        assert!(
+            matches!(decision, Ok(RecoveryDecision::HasQuorum)),
+            "expected a quorum with all nodes known"
+        );
+        let decision = plan_shard(&[1, 2, 3]).now_or_never().unwrap();
+        assert!(
+            !matches!(decision, Ok(RecoveryDecision::Recover(_))),
+            "the plan overrides the quorum on nodes 4 and 5"
+        );
+    }
+
     #[test]
     fn refuse_survey_that_lacks_live_node() {
         let has_answered = |id: &NodeId| [1, 4].contains(&id.0);

@@ -49,3 +49,41 @@ fn filter_an_entry_through_many_later_buckets_in_few_round_trips() {
     assert_eq!(page.entries[0].locations, [build_location(0)]);
     assert!(round_count < 50, "round_count is {round_count}");
 }
+
+/// A proxy charges a listing 500 KiB, and a call takes about 2 KiB. journal/outcome-searches-exceed-memory.md has the measurements.
+#[test]
+#[should_panic(expected = "the filter calls exceed the memory that a proxy charges")]
+fn known_issue_exceed_charged_memory_with_garbage_listings_of_recreated_bucket() {
+    let (listing_count, charged_kib_per_listing, kib_per_call) = (64, 500, 2);
+    let mut harness = Harness::new();
+    for _ in 0..listing_count {
+        let request = ListGarbage { bucket: BUCKET.into(), ..ListGarbage::default() };
+        // Immediate retries bypass the window, so every call is visible as a request.
+        let options = build_options(5000, u32::MAX, RetryPolicy::Immediate);
+        harness.submit_with_options(Operation::ListGarbage(request), options);
+    }
+    let catalog_entry = build_entry(&Vec::from_iter(1..=500), Some(501));
+    let build_garbage = |index| ListEntry::Garbage {
+        key: format!("key-{index}"),
+        uuid: Uuid::nil(),
+        locations: vec![Location::default()],
+    };
+    let mut filter_count = 0;
+    while let Some(sent) = harness.requests.pop_front() {
+        match sent.get_shard_request().clone() {
+            ShardRequest::Control(_) => harness.answer(&sent, Ok(build_entry_reply(catalog_entry.clone()))),
+            ShardRequest::Scan(scan) => {
+                let entries = (0..7).map(build_garbage).collect();
+                let response = ScanResponse { entries, reached: scan.range.end, is_size_limited: false };
+                harness.answer(&sent, Ok(Reply::Scan(response)));
+            }
+            ShardRequest::Query { query: KeyQuery::FilterGarbage { .. }, .. } => filter_count += 1,
+            request => panic!("request is {request:?}; expected a catalog read, a scan or a filter"),
+        }
+    }
+    assert!(filter_count > 0, "no listing has started a filter call");
+    assert!(
+        filter_count * kib_per_call <= listing_count * charged_kib_per_listing,
+        "the filter calls exceed the memory that a proxy charges: {filter_count} are outstanding"
+    );
+}
