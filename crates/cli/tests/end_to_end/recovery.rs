@@ -277,6 +277,23 @@ fn remove_fence_of_lost_deletion_at_cluster_version_5() {
     put_after_recovery_of_fenced_bucket_at_version_5(false);
 }
 
+/// journal/lost-deletion-keeps-fence.md has the cause.
+#[test]
+#[should_panic(expected = "the bucket refuses writes")]
+fn known_issue_keep_tombstone_of_lost_deletion_at_cluster_version_5() {
+    let mut cluster = start_cluster_at_version_5();
+    let bucket = cluster.connect_http(0).create_bucket();
+    let layout = fetch_layout(&cluster, &bucket);
+    // The catalog lacks the attempt, as if the controller had lost it.
+    set_bucket_state(&cluster, layout, BucketState::Fenced);
+    set_bucket_state(&cluster, layout, BucketState::Deleted);
+    cluster.wait_until_replicated();
+    wipe_two_zones(&mut cluster);
+    recover_every_shard(&cluster);
+    let body = cluster.connect_http(0).put_object(&bucket, "key", json!({ "timeout_ms": 5000 })).body;
+    assert!(body["version"].is_u64(), "the bucket refuses writes: {body}");
+}
+
 #[test]
 fn ask_for_upgrade_after_recovery_at_cluster_version_5() {
     let mut cluster = start_cluster_at_version_5();
