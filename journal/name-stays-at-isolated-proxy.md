@@ -21,13 +21,16 @@ In both variants of the tester's script, no call then failed from 10 s after the
 
 **Cause.** A silent connection is replaced only after 15 s, and the next dial began at the same address, which had completed its handshake.
 
-**Fix.** Suspicion of a proxy changes the address too, at most once in 15 s. So do a dial that is silent for 3 s, and the replacement of a silent connection, for which a command waits. The tester's script then saw under 1 s.
+**Fix.** Suspicion of a proxy changes the address too. Within 15 s it does so again only without congestion, and once the calls that it interrupted have ended. A dial that is silent for 3 s also changes it, as does the replacement of a silent connection, for which a command waits. The tester's script then saw under 1 s.
 
 **First attempt.** Every suspicion and each further 3 s of silence changed the address. An independent model-run review found that a response that took over 3.3 s to arrive then never completed.
 
+**Second attempt.** Suspicion changed the address at most once in 15 s. Two further reviews found that a zone's loss 2 s after a proxy's pause of 0.6 s then stopped the client for 15.4 s. It now takes under 1 s.
+A congested client can still wait that long.
+
 **Cost.** With such a name, a proxy's pause of 250 ms costs each client a handshake, and repeats its calls, as it does with a list of addresses.
 
-**Tests.** `leave_silent_addresses_of_one_name`, `complete_slow_response_after_one_change_of_address` and `repeat_command_at_next_address_only_after_long_silence`.
+**Tests.** `leave_silent_addresses_of_one_name`, `complete_slow_response_after_one_change_of_address`, `leave_second_silent_address_once_repeated_calls_have_completed` and `repeat_command_at_next_address_only_after_long_silence`.
 
 ## A proxy that reaches only some shards
 

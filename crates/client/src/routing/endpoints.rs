@@ -125,11 +125,21 @@ impl Router {
     /// the next connection.
     pub(super) fn change_silent_proxy_address(&mut self, proxy: PeerIndex) {
         let (now, peer) = (self.get_time(), &self.peers[proxy]);
-        if peer.established_at.is_some() && now >= peer.next_silence_change_at && self.can_repeat_calls(proxy)
-        {
+        let is_due = now >= peer.next_silence_change_at
+            || !(self.core_context.window.is_congested() || self.has_interrupted_call(proxy));
+        if peer.established_at.is_some() && is_due && self.can_repeat_calls(proxy) {
             self.peers[proxy].next_silence_change_at = now + SILENCE_CHANGE_INTERVAL;
             self.request_address_change(proxy);
         }
+    }
+
+    /// Whether a call at `proxy` began before the latest change of address that its silence caused.
+    fn has_interrupted_call(&self, proxy: PeerIndex) -> bool {
+        let next_change_at = self.peers[proxy].next_silence_change_at;
+        self.copies.iter_peer_copies(proxy).any(|(_, copy)| {
+            let call = &self.calls[copy.call];
+            call.deadline + SILENCE_CHANGE_INTERVAL <= next_change_at + call.options.timeout
+        })
     }
 
     fn can_repeat_calls(&self, proxy: PeerIndex) -> bool {

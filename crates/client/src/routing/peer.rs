@@ -42,7 +42,7 @@ pub(super) struct Peer {
     pub probed_at: MonotonicTime,
     /// For a proxy: when the latest series of failures began, and when one may next change its IP address.
     pub address_change_times: Option<(MonotonicTime, MonotonicTime)>,
-    /// For a proxy: when its suspicion may next change its IP address.
+    /// For a proxy: when its suspicion may next change its IP address under congestion, or interrupt a call again.
     pub next_silence_change_at: MonotonicTime,
     pub outstanding_count: u32,
     /// Set while an answer is due: when the peer last answered, or when the wait began.

@@ -306,6 +306,20 @@ fn complete_slow_response_after_one_change_of_address() {
 }
 
 #[test]
+fn leave_second_silent_address_once_repeated_calls_have_completed() {
+    let mut harness = connect_name(&[]);
+    for silent_proxy in [1, 2] {
+        harness.silent_nodes.insert(silent_proxy);
+        let started_at_ms = harness.now_ms;
+        harness.submit(build_get());
+        serve_get(&mut harness, silent_proxy + 1);
+        let delay_ms = harness.now_ms - started_at_ms;
+        assert!(delay_ms <= 400, "delay_ms is {delay_ms}; expected at most 400");
+        harness.advance_time(2_000);
+    }
+}
+
+#[test]
 fn change_address_of_one_name_after_timeout_at_proxy_but_not_after_rejection() {
     let mut harness = connect_name(&[]);
     for (service_time_ms, next_proxy) in [(50, 1), (4_800, 2)] {
