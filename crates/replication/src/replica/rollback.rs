@@ -168,6 +168,8 @@ impl Replica {
         // A leader brings this replica to its bound, and reports the waits of its standbys.
         let is_following = self.election.get_bound_leader().is_some();
         let bound = checks.find_bound(self.get_key()).filter(|&bound| !self.has_reached_bound(bound));
+        // If no voter has reported a log, the bound has no source.
+        let bound = bound.filter(|bound| bound.source != NodeId::default());
         node_ids.extend(bound.filter(|_| !is_following).map(|bound| bound.source));
         // Without a leader, the candidate may be a voter whose addition this replica has missed.
         let is_leaderless = self.leadership.is_none() && !is_following;
