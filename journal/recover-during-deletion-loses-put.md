@@ -12,8 +12,11 @@
   A shard that waits for the controller would wait after every failover, because version 5 has no row that records the answer.
 - **Cost.** At version 5, an object shard's recovery waits up to 60 s for the controller and then fails, unless no replica of the controller survives.
   There are two new requests, which only upgraded nodes receive.
-- **Limit.** A survivor or a proxy that runs 0.2.0 recovers as that release does. An order has at most 10,000 deletions, the unfinished ones first, and none of a purged bucket.
+- **Release 0.2.0.** A survivor, a proxy or a command line of that release passed no deletions, so the bug remained there. The command now asks every survivor of an object shard
+  for its version before its first waiver or order, and fails if one cannot answer. At version 5, a node refuses the order of 0.2.0 for an object shard.
+  The operator must therefore install this release on the survivors first, which changes no format. The controller's recovery alone still works with 0.2.0.
+- **Limit.** An order has at most 10,000 deletions, the unfinished ones first, and none of a purged bucket, whose stripes the catalog no longer knows.
   The command's notice to upgrade covers those, and the buckets that a recovery of the controller loses.
-- **Test.** `acknowledge_no_put_after_recovery_during_deletion_at_cluster_version_5`, for an undecided, a committed and a finished deletion, and
-  `write_fence_of_order_to_parent_and_to_child_of_missed_split`.
-  `known_issue_acknowledge_put_to_deleted_bucket_after_recovery_by_previous_release` shows the limit for a finished deletion, through a mock proxy of 0.2.0, and is expected to fail.
+- **Tests.** `acknowledge_no_put_after_recovery_during_deletion_at_cluster_version_5`, for an undecided, a committed and a finished deletion,
+  `write_fence_of_order_to_parent_and_to_child_of_missed_split`, `refuse_recovery_of_object_shard_by_previous_release` and
+  `refuse_order_of_previous_release_for_object_shard_at_cluster_version_5`.

@@ -5,10 +5,11 @@ mod fences;
 mod registration;
 mod report;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, future, stream};
 use tokio::sync::OnceCell;
 use zonemeta_client::Options;
@@ -23,6 +24,7 @@ use zonemeta_protocol::{
 use self::report::{Outcome, ShardReport};
 use crate::output::print_notice;
 use crate::session::Session;
+use crate::status::format_node_ids;
 
 /// A recovered shard serves once a second zone has its snapshot. The command waits this long for that.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -81,6 +83,7 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
     }
     let ClusterPlan { decisions, recovered_shards, has_catalog, nodes } =
         plan_shards(session, arguments.shard.map(ShardId)).await?;
+    let needs_deletions = fetch_min_cluster_version(session, &decisions).await? < VERSION_6 && has_catalog;
     // All waivers come first. An order may need the controller, which may be waiting for a lost node.
     let prepare_shard = async |(shard_id, decision): ShardDecision| match decision {
         Ok(decision) if !arguments.dry_run => (shard_id, send_waivers(session, decision).await),
@@ -88,7 +91,7 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
     };
     let decisions: Vec<_> =
         stream::iter(decisions).map(prepare_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
-    let deletions = DeletionCache::new_with((!has_catalog).then(|| Ok(Vec::new())));
+    let deletions = DeletionCache::new_with((!needs_deletions).then(|| Ok(Vec::new())));
     let finish_shard = async |(shard_id, decision): (_, Result<_, String>)| {
         let outcome = match decision {
             Ok(decision) => execute_decision(session, decision, &deletions, arguments.dry_run)
@@ -231,6 +234,33 @@ async fn plan_shards(session: &Session, shard_id: Option<ShardId>) -> Result<Clu
     Ok(ClusterPlan { decisions, recovered_shards, has_catalog, nodes: planner.get_map().nodes.clone() })
 }
 
+/// Returns the lowest cluster version among the survivors of object shards, and at most [`VERSION_6`]. Fails if one of them
+/// or the proxy runs 0.2.0, which cannot pass deletions to a recovered shard.
+async fn fetch_min_cluster_version(session: &Session, decisions: &[ShardDecision]) -> Result<u32> {
+    let survivor_ids =
+        BTreeSet::from_iter(decisions.iter().filter_map(|(shard_id, decision)| match decision {
+            Ok(RecoveryDecision::Recover(plan)) if *shard_id != ShardId::CONTROLLER => Some(plan.survivor),
+            _ => None,
+        }));
+    let calls = survivor_ids.iter().map(|&id| call_node(session, id, RequestBody::GetClusterVersion));
+    let (mut min_version, mut outdated_ids) = (VERSION_6, Vec::new());
+    for (&node_id, result) in survivor_ids.iter().zip(future::join_all(calls).await) {
+        match result {
+            Ok(Reply::ClusterVersion(version)) => min_version = min_version.min(version),
+            Ok(_) => bail!("node {node_id} sent a malformed reply to GetClusterVersion"),
+            Err(error) if error.code == ErrorCode::InvalidArgument => outdated_ids.push(node_id),
+            Err(error) => return Err(error).context(format!("node {node_id}")),
+        }
+    }
+    ensure!(
+        outdated_ids.is_empty(),
+        "nothing was changed: nodes {}, or the proxy if --endpoint is one, run 0.2.0, whose recovery can let a shard \
+         acknowledge writes to a deleted bucket. Restart them with this release, and repeat the command",
+        format_node_ids(&outdated_ids)
+    );
+    Ok(min_version)
+}
+
 /// Returns `decision`, or the error of a waiver that its plan needs.
 async fn send_waivers(session: &Session, decision: RecoveryDecision) -> Result<RecoveryDecision, String> {
     let call_node = async |node_id, body| call_node(session, node_id, body).await;
@@ -271,12 +301,6 @@ async fn fetch_deletions(
 ) -> Result<Vec<BucketDeletion>, Error> {
     if plan.order.shard_id == ShardId::CONTROLLER {
         return Ok(Vec::new());
-    }
-    match call_node(session, plan.survivor, RequestBody::GetClusterVersion).await {
-        Ok(Reply::ClusterVersion(version)) if version < VERSION_6 => {}
-        Err(error) if error.code != ErrorCode::InvalidArgument => return Err(error),
-        // The shard is reconciled before it serves, or the survivor or the proxy runs 0.2.0.
-        _ => return Ok(Vec::new()),
     }
     let list_deletions = async || {
         fences::list_deletions(&session.client, Options::with_timeout(SERVICE_TIMEOUT)).await.map_err(

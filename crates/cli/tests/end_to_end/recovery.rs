@@ -125,17 +125,13 @@ fn create_fenced_bucket(cluster: &DevCluster, is_recorded: bool) -> String {
 }
 
 fn recover_every_shard(cluster: &DevCluster) {
-    recover_every_shard_with_arguments(cluster, &[]);
-}
-
-fn recover_every_shard_with_arguments(cluster: &DevCluster, arguments: &[&str]) {
     // A recovery that omits the controller waits for it until its timeout.
     wait_until(|| {
-        let output = run_recover(cluster, &[arguments, &["--dry-run"]].concat());
+        let output = run_recover(cluster, &["--dry-run"]);
         if output.stdout.contains("in the controller") { Ok(()) } else { Err(format!("{output:?}")) }
     });
     wait_until(|| {
-        let output = run_recover(cluster, &[arguments, &["--accept-data-loss", "--json"]].concat());
+        let output = run_recover(cluster, &["--accept-data-loss", "--json"]);
         // Only a repetition that finds no further shard without a leader omits `survivor` and reports the controller.
         let is_complete = output.stdout.contains(r#""recovered""#) && !output.stdout.contains("survivor");
         if output.exit_code == Some(0) && is_complete { Ok(()) } else { Err(format!("{output:?}")) }
@@ -227,7 +223,7 @@ async fn relay_at_wire_version_5(socket: TcpStream, proxy_address: String) -> Re
     }
 }
 
-/// Without an answer to `GetClusterVersion`, the command omits the deletions from its orders, as for a survivor of 0.2.0.
+/// Without an answer to `GetClusterVersion`, the command refuses, as for a survivor of 0.2.0. It then succeeds without the relay.
 fn recover_every_shard_at_wire_version_5(cluster: &DevCluster) {
     // The proxy does not become ready while no shard serves.
     let proxy = Proxy::spawn_process(cluster.build_client_command(PROGRAM));
@@ -239,13 +235,19 @@ fn recover_every_shard_at_wire_version_5(cluster: &DevCluster) {
             tokio::spawn(relay_at_wire_version_5(socket, proxy_address.clone()));
         }
     });
-    recover_every_shard_with_arguments(cluster, &["--endpoint", &endpoint]);
+    wait_until(|| {
+        let output = run_recover(cluster, &["--endpoint", &endpoint, "--dry-run"]);
+        assert!(!output.stdout.contains("May be lost: every write"), "expected a refusal: {output:?}");
+        if output.stderr.contains("run 0.2.0") { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    let output = run_recover(cluster, &["--endpoint", &endpoint, "--accept-data-loss"]);
+    assert!(output.exit_code == Some(1) && output.stderr.contains("run 0.2.0"), "{output:?}");
+    // This waits for a plan that includes the controller, so the refused command cannot have recovered that.
+    recover_every_shard(cluster);
 }
 
-/// journal/recover-during-deletion-loses-put.md describes this limit.
 #[test]
-#[should_panic(expected = "the deletion may have found the shard empty\n  left: Ok(")]
-fn known_issue_acknowledge_put_to_deleted_bucket_after_recovery_by_previous_release() {
+fn refuse_recovery_of_object_shard_by_previous_release() {
     // The controller resumes an unfinished deletion, which would race with the put. This one is finished.
     put_during_recovery_that_loses_fence_at_version_5(3, recover_every_shard_at_wire_version_5);
 }

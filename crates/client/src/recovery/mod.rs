@@ -53,7 +53,7 @@ impl RecoveryPlan {
     }
 
     /// Returns the request for `survivor` that starts the recovery.
-    /// `deletions` must be empty for a node of 0.2.0.
+    /// The controller has no `deletions`, and only its request can be sent to a node of 0.2.0.
     pub fn build_order_request(&self, deletions: Vec<BucketDeletion>) -> RequestBody {
         let other_voters = Some(self.order.other_voters.clone());
         match self.old_rows_descriptor.clone() {
@@ -63,7 +63,9 @@ impl RecoveryPlan {
                 is_empty: self.is_empty,
                 deletions,
             })),
-            None if deletions.is_empty() => RequestBody::RecoverReplica(Box::new(self.order.clone())),
+            None if self.order.shard_id == ShardId::CONTROLLER => {
+                RequestBody::RecoverReplica(Box::new(self.order.clone()))
+            }
             None => RequestBody::RecoverReplicaWithDeletions(Box::new(self.order.clone()), deletions),
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zonemeta_controller::collect_page;
-use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Request, RequestBody};
+use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Request, RequestBody, ShardId, VERSION_6};
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
@@ -91,6 +91,14 @@ impl Worker {
             RequestBody::Execute(_) => Err(Rejection::InvalidArgument(
                 "the endpoint is a node; expected only proxies or only nodes".into(),
             )),
+            RequestBody::RecoverReplica(order)
+                if order.shard_id != ShardId::CONTROLLER && self.context.cluster_version < VERSION_6 =>
+            {
+                Err(Rejection::InvalidArgument(
+                    "the order lacks the catalog's bucket deletions; use the command line of this node's release"
+                        .into(),
+                ))
+            }
             RequestBody::RecoverReplica(order) => self.recover_replica(&order, &[])?,
             RequestBody::RecoverReplicaWithDeletions(order, deletions) => {
                 self.recover_replica(&order, &deletions)?

@@ -59,6 +59,19 @@ fn put_version(cluster: &mut Cluster, shard_id: ShardId, key: &str) -> u64 {
 }
 
 #[test]
+fn refuse_order_of_previous_release_for_object_shard_at_cluster_version_5() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start_with(0, |settings| {
+        settings.initial_cluster_version = zonemeta_protocol::VERSION_6 - 1
+    });
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    let order = build_order(&mut cluster, SHARD, [third, leader, successor]);
+    let result = send_order(&mut cluster, third, order.clone());
+    assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "result is {result:?}");
+    let body = RequestBody::RecoverReplicaWithDeletions(Box::new(order), Vec::new());
+    assert_eq!(cluster.call_worker(third, body), Ok(Reply::RecoveryStarted));
+}
+
+#[test]
 fn keep_every_entry_of_survivor_and_reuse_no_lost_version() {
     let (mut cluster, [leader, successor, third]) = Cluster::start();
     // The survivor acknowledges this write, and never learns that it is committed.
