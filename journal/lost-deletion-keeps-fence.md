@@ -7,7 +7,6 @@
 - **Fix.** After a recovery of the controller, `admin recover` asks the shards of every bucket for their attempt. If one is above the catalog's, it has the controller mark that attempt and
   the next as aborted, in one step that fails if a client has begun another. It then reopens the shards under the last number, which also supersedes a delayed tombstone of the lost attempt.
 - **Cost.** One request for each stripe of each bucket, for at most 30 s. A `delete_bucket` of that bucket that runs at the same time can report `bucket_not_empty`, as it already could across such a recovery.
-- **Limit.** The command only warns while a node runs 0.2.0. A bucket with a tombstone in any shard stays as it is, until the upgrade or another `delete_bucket`.
-- **Open.** An independent model-run review showed that limit on real processes: the recovered catalog lists the bucket, and 20 of 20 puts fail. No fix was attempted.
-  One of its 18 random recoveries left three buckets refusing writes, for an unconfirmed cause.
-- **Tests.** `remove_fence_of_lost_deletion_at_cluster_version_5`, `known_issue_keep_tombstone_of_lost_deletion_at_cluster_version_5`.
+- **Limit.** The command only warns while a node runs 0.2.0.
+- **Related.** The lost attempt can have left [a tombstone](lost-deletion-keeps-tombstone.md), or be [above an attempt of the catalog](lost-fence-outlives-lower-attempt.md).
+- **Test.** `remove_fence_of_lost_deletion_at_cluster_version_5`.

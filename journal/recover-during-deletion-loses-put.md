@@ -20,3 +20,4 @@
 - **Tests.** `acknowledge_no_put_after_recovery_during_deletion_at_cluster_version_5`, for an undecided, a committed and a finished deletion,
   `write_fence_of_order_to_parent_and_to_child_of_missed_split`, `refuse_recovery_of_object_shard_by_previous_release` and
   `refuse_order_of_previous_release_for_object_shard_at_cluster_version_5`.
+  `known_issue_acknowledge_put_to_purged_bucket_at_cluster_version_5` shows the limit, and is expected to fail.

@@ -61,21 +61,32 @@ pub async fn open_bucket(
     layout: BucketLayout,
     attempt: u64,
 ) -> Result<Vec<(u64, BucketState)>> {
-    let calls =
-        stream::iter(layout.iter_stripe_ranges()).map(|range| open_stripe(client, layout, attempt, range));
+    set_bucket_state(client, layout, attempt, BucketState::Open).await
+}
+
+/// Like [`open_bucket`], for any `state`.
+pub async fn set_bucket_state(
+    client: &Client,
+    layout: BucketLayout,
+    attempt: u64,
+    state: BucketState,
+) -> Result<Vec<(u64, BucketState)>> {
+    let calls = stream::iter(layout.iter_stripe_ranges())
+        .map(|range| set_stripe_state(client, layout, attempt, state, range));
     let results: Vec<_> = calls.buffer_unordered(CONCURRENT_STRIPE_COUNT).collect().await;
     Ok(results.into_iter().collect::<Result<Vec<_>>>()?.concat())
 }
 
-async fn open_stripe(
+async fn set_stripe_state(
     client: &Client,
     layout: BucketLayout,
     attempt: u64,
+    state: BucketState,
     mut range: PositionRange,
 ) -> Result<Vec<(u64, BucketState)>> {
     let mut statuses = Vec::new();
     while range.start < range.end {
-        let (position, state) = (range.start, BucketState::Open);
+        let position = range.start;
         let request = Box::new(ShardRequest::SetBucketState { position, layout, attempt, state });
         // The client routes a request that has a position by that, and ignores its shard ID.
         let operation = Operation::CallShard { shard_id: ShardId::CONTROLLER, request };

@@ -7,11 +7,14 @@ use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
-    BucketDeletion, BucketInfo, BucketState, ControlRequest, ControlResponse, VERSION_6,
+    BucketDeletion, BucketInfo, BucketState, ControlRequest, ERA_SHIFT, Operation, VERSION_6,
 };
 
 use super::POLL_INTERVAL;
-use crate::catalog::{call_controller, list_buckets, list_entries, open_bucket};
+use crate::catalog::{
+    call_controller, fetch_entry, list_buckets, list_entries, open_bucket, set_bucket_state,
+};
+use crate::output::print_notice;
 
 const CONCURRENT_BUCKET_COUNT: usize = 16;
 /// Limits the size of an order, and the time for which it occupies the survivor's worker.
@@ -34,38 +37,93 @@ pub async fn list_deletions(client: &Client, options: Options) -> Result<Vec<Buc
 }
 
 /// Repeats the requests that ended each bucket's latest attempt. Like a delayed copy, they cannot affect a later attempt.
-/// The controller resumes unfinished attempts itself. If `is_controller_recovered`, any bucket may have a lost attempt.
+/// If `is_controller_recovered`, any bucket may have a lost attempt, which takes precedence over the catalog's in a shard.
 pub async fn remove_stale_fences(client: &Client, is_controller_recovered: bool) -> Result<()> {
     let mut buckets = list_buckets(client, Options::default()).await?;
     buckets.retain(|(_, bucket)| {
-        (is_controller_recovered || bucket.deletion_attempt > 0) && bucket.deletion_phase.is_none()
+        is_controller_recovered || (bucket.deletion_attempt > 0 && bucket.deletion_phase.is_none())
     });
     buckets.sort_by_key(|(_, bucket)| bucket.deletion_attempt == 0);
     let calls = stream::iter(buckets).map(async |(name, bucket)| {
         reopen_bucket(client, &name, bucket).await.with_context(|| format!("bucket {name:?}"))
     });
-    calls.buffer_unordered(CONCURRENT_BUCKET_COUNT).collect::<Vec<_>>().await.into_iter().collect()
+    let mut results: Vec<_> = calls.buffer_unordered(CONCURRENT_BUCKET_COUNT).collect().await;
+    if is_controller_recovered {
+        results.push(replace_fences_of_deleted_buckets(client).await);
+    }
+    results.into_iter().collect()
 }
 
-async fn reopen_bucket(client: &Client, name: &str, bucket: BucketInfo) -> Result<()> {
-    let BucketInfo { layout, deletion_attempt: last_attempt, .. } = bucket;
-    let statuses = open_bucket(client, layout, last_attempt).await?;
-    let max_attempt = statuses.iter().map(|&(attempt, _)| attempt).fold(0, u64::max);
-    // Only the upgrade removes a tombstone.
-    if max_attempt <= last_attempt || statuses.iter().any(|&(_, state)| state == BucketState::Deleted) {
-        return Ok(());
-    }
-    wait_for_version_6_support(client).await?;
-    // The lost controller may have committed `max_attempt`. The next attempt supersedes its delayed tombstones.
-    let (name, bucket_id, lost_attempt) = (name.to_owned(), layout.bucket_id, max_attempt + 1);
-    let request = ControlRequest::AbortLostDeletions { name, bucket_id, last_attempt, lost_attempt };
-    let ControlResponse::Entry(entry) = call_controller(client, Options::default(), request).await? else {
-        bail!("the controller sent a malformed reply to AbortLostDeletions");
-    };
-    if let Some(bucket) = entry.current.filter(|bucket| bucket.deletion_phase.is_none()) {
-        open_bucket(client, bucket.layout, bucket.deletion_attempt).await?;
+/// Makes the shards and the catalog agree that `bucket` is open, or that it is deleted.
+async fn reopen_bucket(client: &Client, name: &str, mut bucket: BucketInfo) -> Result<()> {
+    let (layout, bucket_id, options) = (bucket.layout, bucket.layout.bucket_id, Options::default());
+    let mut is_deletion_repeated = false;
+    // An attempt has an era only after the upgrade, whose reconciliation voids the lost ones.
+    while bucket.deletion_attempt >> ERA_SHIFT == 0 {
+        if bucket.deletion_phase.is_some() {
+            client
+                .execute(Operation::ResumeBucketDeletion { bucket: name.into(), bucket_id }, options)
+                .await?;
+        } else {
+            let mut last_attempt = bucket.deletion_attempt;
+            let statuses = open_bucket(client, layout, last_attempt).await?;
+            let max_attempt = statuses.iter().map(|&(attempt, _)| attempt).fold(0, u64::max);
+            let has_tombstone = statuses.iter().any(|&(_, state)| state == BucketState::Deleted);
+            if max_attempt > last_attempt {
+                wait_for_version_6_support(client).await?;
+                // The lost controller may have committed `max_attempt`. The next attempt supersedes its delayed tombstones.
+                let (name, lost_attempt) = (name.into(), max_attempt + 1);
+                let request =
+                    ControlRequest::AbortLostDeletions { name, bucket_id, last_attempt, lost_attempt };
+                call_controller(client, options, request).await?;
+                last_attempt = lost_attempt;
+            } else if !has_tombstone {
+                break;
+            }
+            // Only a committed deletion leaves a tombstone. A new attempt checks again that the bucket is empty, because
+            // a recovered shard may have acknowledged writes since.
+            if has_tombstone {
+                if is_deletion_repeated {
+                    print_notice(format_args!(
+                        "Bucket {name:?} is unavailable until `zonemeta admin upgrade`. The controller has lost its \
+                         deletion, and recovered shards have objects of it."
+                    ));
+                    break;
+                }
+                is_deletion_repeated = true;
+                let request = ControlRequest::BeginDeletion { name: name.into(), bucket_id, last_attempt };
+                call_controller(client, options, request).await?;
+            }
+        }
+        let current = fetch_entry(client, options, name.into()).await?.current;
+        let Some(current) = current.filter(|current| current.layout.bucket_id == bucket_id) else {
+            if is_deletion_repeated {
+                print_notice(format_args!(
+                    "Bucket {name:?} is deleted again. The controller had lost its deletion."
+                ));
+            }
+            break;
+        };
+        bucket = current;
     }
     Ok(())
+}
+
+/// A shard with the fence of a lost attempt ignores the tombstone of a lower one. It would keep serving the deleted
+/// bucket's reads to clients that have cached it.
+async fn replace_fences_of_deleted_buckets(client: &Client) -> Result<()> {
+    let entries = list_entries(client, Options::default()).await?;
+    // A lost attempt can only concern a bucket that was current at the recovery, so its entry has changed since.
+    let buckets = entries.into_iter().filter(|entry| entry.get_era() > 0).flat_map(|entry| entry.deleted);
+    let calls = stream::iter(buckets).map(async |BucketInfo { layout, deletion_attempt, .. }| {
+        let mut statuses = set_bucket_state(client, layout, deletion_attempt, BucketState::Deleted).await?;
+        statuses.retain(|&(_, state)| state != BucketState::Deleted);
+        if let Some(&(lost_attempt, _)) = statuses.iter().max() {
+            set_bucket_state(client, layout, lost_attempt, BucketState::Deleted).await?;
+        }
+        Ok(())
+    });
+    calls.buffer_unordered(CONCURRENT_BUCKET_COUNT).collect::<Vec<_>>().await.into_iter().collect()
 }
 
 /// Fails if a node runs 0.2.0, which closes the connection at a request that it cannot decode.

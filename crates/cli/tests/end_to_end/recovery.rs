@@ -9,8 +9,8 @@ use serde_json::json;
 use tokio::net::{TcpListener, TcpStream};
 use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_protocol::{
-    BucketLayout, BucketState, Condition, ControlRequest, ControlResponse, ErrorCode, Hello, Operation,
-    Output, PutObject, Rejection, Reply, Request, RequestBody, Response, ShardId, ShardRequest,
+    BucketInfo, BucketLayout, BucketState, Condition, ControlRequest, ControlResponse, ErrorCode, Hello,
+    Operation, Output, PutObject, Rejection, Reply, Request, RequestBody, Response, ShardId, ShardRequest,
 };
 use zonemeta_server::NodeConfig;
 use zonemeta_transport::{DialOptions, TransportError, accept, create_frame_queue, dial};
@@ -84,16 +84,24 @@ async fn execute_operation(cluster: &DevCluster, operation: Operation) -> Reply 
 }
 
 fn fetch_layout(cluster: &DevCluster, name: &str) -> BucketLayout {
+    fetch_bucket(cluster, name).layout
+}
+
+fn fetch_bucket(cluster: &DevCluster, name: &str) -> BucketInfo {
     let reply = execute_operation(cluster, ControlRequest::GetBucket { name: name.into() }.into());
     let Reply::Control(response) = reply else { panic!("reply is {reply:?}") };
     let ControlResponse::Entry(entry) = *response else { panic!("response is {response:?}") };
-    entry.current.unwrap().layout
+    entry.current.unwrap()
 }
 
 /// Sends `state` of the first deletion attempt to the shard of `key`.
 fn set_bucket_state(cluster: &DevCluster, layout: BucketLayout, state: BucketState) {
+    set_state_of_attempt(cluster, layout, 1, state);
+}
+
+fn set_state_of_attempt(cluster: &DevCluster, layout: BucketLayout, attempt: u64, state: BucketState) {
     let position = layout.locate_key("key");
-    let request = Box::new(ShardRequest::SetBucketState { position, layout, attempt: 1, state });
+    let request = Box::new(ShardRequest::SetBucketState { position, layout, attempt, state });
     execute_operation(cluster, Operation::CallShard { shard_id: ShardId::CONTROLLER, request });
 }
 
@@ -167,6 +175,13 @@ fn put_during_recovery_that_loses_fence_at_version_5(step_count: usize, recover_
             max_version_counter,
         },
         ControlRequest::FinishDeletion { name: name.clone(), bucket_id, attempt },
+        ControlRequest::PurgeBucket {
+            name: name.clone(),
+            bucket_id,
+            horizon_ms: fetch_bucket(&cluster, &name).created_at.0 + 1,
+            used_end_ms: 0,
+            used_times: Box::default(),
+        },
     ];
     steps.into_iter().take(step_count).for_each(|request| _ = execute_operation(&cluster, request.into()));
     cluster.kill_node(1);
@@ -192,6 +207,13 @@ fn acknowledge_no_put_after_recovery_during_deletion_at_cluster_version_5() {
     (1..=3).for_each(|step_count| {
         put_during_recovery_that_loses_fence_at_version_5(step_count, recover_every_shard)
     });
+}
+
+/// journal/recover-during-deletion-loses-put.md describes this limit.
+#[test]
+#[should_panic(expected = "the deletion may have found the shard empty\n  left: Ok(")]
+fn known_issue_acknowledge_put_to_purged_bucket_at_cluster_version_5() {
+    put_during_recovery_that_loses_fence_at_version_5(4, recover_every_shard);
 }
 
 /// Forwards a connection to a proxy. Like release 0.2.0, it has wire version 5 and rejects `GetClusterVersion`.
@@ -279,12 +301,46 @@ fn remove_fence_of_lost_deletion_at_cluster_version_5() {
     put_after_recovery_of_fenced_bucket_at_version_5(false);
 }
 
-/// journal/lost-deletion-keeps-fence.md has the cause.
 #[test]
-#[should_panic(expected = "the bucket refuses writes")]
-fn known_issue_keep_tombstone_of_lost_deletion_at_cluster_version_5() {
+fn remove_fence_of_lost_deletion_above_attempt_of_catalog_at_cluster_version_5() {
     let mut cluster = start_cluster_at_version_5();
-    let bucket = cluster.connect_http(0).create_bucket();
+    cluster.wait_until_replicated();
+    wipe_two_zones(&mut cluster);
+    recover_every_shard(&cluster);
+    let [client, reader] = [0, 1].map(|index| cluster.connect_http(index));
+    let [kept, recreated] = [(); 2].map(|()| client.create_bucket());
+    client.put_object(&kept, "key", json!({})).expect_version();
+    // The reader's node caches the bucket.
+    assert_eq!(reader.get_object(&recreated, "key").body["error"]["code"], "no_such_key");
+    for name in [&kept, &recreated] {
+        set_state_of_attempt(&cluster, fetch_layout(&cluster, name), 3, BucketState::Fenced);
+    }
+    for operation in ["delete_bucket", "create_bucket"] {
+        client.call_operation(operation, json!({ "bucket": recreated })).expect_success();
+    }
+    // The controller resumes this attempt only after 2 s, so the command normally finds it unfinished.
+    let (name, bucket_id) = (kept.clone(), fetch_layout(&cluster, &kept).bucket_id);
+    execute_operation(&cluster, ControlRequest::BeginDeletion { name, bucket_id, last_attempt: 0 }.into());
+    run_recover(&cluster, &["--accept-data-loss"]).expect_success();
+    let errors = [&kept, &recreated].map(|name| {
+        let put = client.put_object(name, "key", json!({}));
+        [put, reader.get_object(name, "key")].map(|response| response.body["error"].clone())
+    });
+    assert!(errors.as_flattened().iter().all(|error| error.is_null()), "errors is {errors:?}");
+}
+
+/// Returns a bucket whose committed deletion the controller's recovery has lost. If `has_objects`, the recovery has also
+/// lost the deletes of its objects.
+fn recover_without_committed_deletion_at_version_5(has_objects: bool) -> (DevCluster, String) {
+    let mut cluster = start_cluster_at_version_5();
+    let client = cluster.connect_http(0);
+    let bucket = client.create_bucket();
+    let locate_key = |key: &str| {
+        client.call_operation("locate_key", json!({ "bucket": bucket, "key": key })).body["shard_id"].clone()
+    };
+    let other_key =
+        (0..1000).map(|index| index.to_string()).find(|key| locate_key(key) != locate_key("key")).unwrap();
+    let version = has_objects.then(|| client.put_object(&bucket, &other_key, json!({})).expect_version());
     let layout = fetch_layout(&cluster, &bucket);
     // The catalog lacks the attempt, as if the controller had lost it.
     set_bucket_state(&cluster, layout, BucketState::Fenced);
@@ -292,6 +348,23 @@ fn known_issue_keep_tombstone_of_lost_deletion_at_cluster_version_5() {
     cluster.wait_until_replicated();
     wipe_two_zones(&mut cluster);
     recover_every_shard(&cluster);
+    assert_eq!(cluster.connect_http(0).get_object(&bucket, &other_key).body["version"].as_u64(), version);
+    (cluster, bucket)
+}
+
+#[test]
+fn finish_lost_deletion_that_a_shard_has_committed_at_cluster_version_5() {
+    let (cluster, bucket) = recover_without_committed_deletion_at_version_5(false);
+    let client = cluster.connect_http(0);
+    client.call_operation("create_bucket", json!({ "bucket": bucket })).expect_success();
+    client.put_object(&bucket, "key", json!({})).expect_version();
+}
+
+/// journal/lost-deletion-keeps-tombstone.md has the cause.
+#[test]
+#[should_panic(expected = "the bucket refuses writes")]
+fn known_issue_keep_tombstone_of_lost_deletion_at_cluster_version_5() {
+    let (cluster, bucket) = recover_without_committed_deletion_at_version_5(true);
     let body = cluster.connect_http(0).put_object(&bucket, "key", json!({ "timeout_ms": 5000 })).body;
     assert!(body["version"].is_u64(), "the bucket refuses writes: {body}");
 }
