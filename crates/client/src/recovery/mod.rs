@@ -347,8 +347,9 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         if let Some(node) = self.map.nodes.iter().find(|node| !self.node_ids.contains(&node.id)) {
             return Err(format!(
                 "no reachable node has a complete replica, and node {} does not answer; a restart without objects needs \
-                 every registered node",
-                node.id
+                 every node that a running node knows, also if the controller has lost its registration. Start it at {:?}, \
+                 with an empty disk if necessary",
+                node.id, node.address
             ));
         }
         let query = Box::new(OldRowsOrder {
