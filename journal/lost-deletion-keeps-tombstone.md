@@ -10,4 +10,6 @@
   While a node runs 0.2.0, the command only warns.
 - **Rejected, by reading.** Committing the deletion regardless would lose those puts. Overwriting the tombstone would reopen the bucket below the versions of a lost successor of its name:
   the reconciliation prevents that with a version offset in a row that version 5 does not have.
+- **Check.** On six processes, the controller lost its quorum during random deletions of 16 buckets. Before the fix, 3 of 5 runs left 2 to 9 buckets refusing writes.
+  With it, 2 of 15 runs left one, which the command named.
 - **Tests.** `finish_lost_deletion_that_a_shard_has_committed_at_cluster_version_5`. `known_issue_keep_tombstone_of_lost_deletion_at_cluster_version_5` checks that the objects stay, and then shows the limit.
