@@ -10,13 +10,11 @@ of the client. The batch started 500,000 calls at once, and no memory budget cou
 **Fix.** All searches of a client share 4 MiB, and a call counts 2 KiB beside its write. Beyond that, an operation asks one bucket at a time,
 and tries to start a search again after each answer. In one run, all 3,000 puts then succeeded, in 1.6 to 1.7 s per batch and within 60 MiB.
 
-**Other places.** `list_garbage` has at most 4,000 filter calls per page for up to 4,000 buckets, and cannot be batched. It is unchanged.
+**Other places.** `list_garbage` has at most 4,000 filter calls per page for up to 4,000 buckets, and cannot be batched.
 With 64 concurrent HTTP callers and 4 or 500 deleted buckets, a node of 128 MiB peaked at 51 MiB, and failed no call: it reserves 10 MiB for each.
-A proxy charges a native caller's listing only 500 KiB. The same callers took one with two threads to 265 and 330 MiB, and about two thirds got `retry_later`.
-The full charge was rejected: a dozen listings would then use up the 64 MiB that a thread shares with puts and gets.
+A proxy's native callers needed [a limit of their own](garbage-listings-exceed-proxy-memory.md).
 
 **Cost.** A search that waits for an unavailable shard keeps its share, so a few of them make the client's other searches sequential. The number of
 requests is unchanged, so a batch to a name with thousands of deleted buckets can still exceed its timeout.
 
 **Test.** `limit_the_requests_of_concurrent_outcome_searches`.
-`known_issue_exceed_charged_memory_with_garbage_listings_of_recreated_bucket` is expected to fail: its 64 listings have 224,000 filter calls outstanding.

@@ -32,6 +32,8 @@ pub(crate) struct Buckets {
     pub scan_count: Arc<std::sync::atomic::AtomicUsize>,
     /// The estimated size of the calls of all outcome searches in deleted buckets.
     pub search_bytes: Arc<std::sync::atomic::AtomicUsize>,
+    /// The estimated size of the filter calls of all garbage listings, beyond each listing's own allowance.
+    pub filter_bytes: Arc<std::sync::atomic::AtomicUsize>,
     pub repetition_counts: RepetitionCounts,
     /// The lookups that found a bucket since the latest pass over the catalog ended.
     miss_count: usize,

@@ -3,6 +3,9 @@
 //! A recreated bucket can reference the garbage of a deleted one, as it does after a restore. Each entry of a
 //! deleted bucket is therefore filtered by its key's shard in every later bucket of the name.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use zonemeta_protocol::limits::{
     MAX_BATCH_ITEMS, MAX_FILTERED_LOCATION_COUNT, MAX_PAGE_ENTRIES, validate_bucket_name, validate_key,
     validate_range,
@@ -15,6 +18,7 @@ use zonemeta_protocol::{
 
 use super::context::Context;
 use super::event::{Event, Step};
+use super::outcome_search::CALL_OVERHEAD_BYTES;
 use super::scan_sender::ScanSender;
 use crate::errors::{build_no_such_bucket, build_outcome_unknown, build_protocol_error};
 use crate::keys::Source;
@@ -26,6 +30,10 @@ use crate::routing::call::{CallRequest, Failure};
 const MAX_FILTER_CALL_COUNT: u32 = 4000;
 /// An entry goes to several later buckets at once, as long as its copies take no more memory than this.
 const MAX_FILTER_WINDOW_BYTES: usize = 64 << 10;
+/// Each listing has this much for its filter calls, as a part of its operation's estimated size.
+const OWN_FILTER_BYTES: usize = 256 << 10;
+/// The listings of one client share this much more.
+const MAX_SHARED_FILTER_BYTES: usize = 8 << 20;
 /// The low bits of a filter's tag are the index of its layout, and the others that of its entry.
 const LAYOUT_INDEX_BITS: u32 = 16;
 /// The result of such a call is ignored: a later listing repeats it.
@@ -81,6 +89,18 @@ pub(crate) struct ListGarbageTask {
     layouts: Vec<BucketLayout>,
     phase: Phase,
     scans: ScanSender,
+    /// The limit of the outstanding calls of one entry.
+    max_calls_per_entry: usize,
+    /// The client's total of shared bytes, and the part of it that this task holds until it is dropped.
+    reservation: Option<(Arc<AtomicUsize>, usize)>,
+}
+
+impl Drop for ListGarbageTask {
+    fn drop(&mut self) {
+        if let Some((total_bytes, reserved_bytes)) = &self.reservation {
+            total_bytes.fetch_sub(*reserved_bytes, Ordering::Relaxed);
+        }
+    }
 }
 
 enum Phase {
@@ -112,6 +132,8 @@ impl ListGarbageTask {
             layouts: Vec::new(),
             phase: Phase::ReadingCatalog,
             scans: ScanSender::default(),
+            max_calls_per_entry: 0,
+            reservation: None,
         }
     }
 
@@ -183,10 +205,49 @@ impl ListGarbageTask {
                 self.layouts.get(1).map(|layout| Cursor { bucket_id: layout.bucket_id, start: Vec::new() })
             }
         };
-        let entry_count = entries.len();
+        let entry_count = self.reserve_filter_memory(context, &entries);
         self.phase = Phase::Filtering { entries, unanswered_count: 0, next_cursor };
+        self.truncate_page(entry_count);
         (0..entry_count).for_each(|index| self.advance_entry(context, index));
         Ok(())
+    }
+
+    /// Returns how many of `entries` the reserved memory covers, which always includes the first.
+    fn reserve_filter_memory(&mut self, context: &Context, entries: &[FilteredEntry]) -> usize {
+        let total_bytes = Arc::clone(&context.buckets.filter_bytes);
+        let max_bytes = OWN_FILTER_BYTES + MAX_SHARED_FILTER_BYTES - total_bytes.load(Ordering::Relaxed);
+        let call_count =
+            (self.layouts.len() - 1).min((max_bytes - MAX_FILTER_WINDOW_BYTES) / CALL_OVERHEAD_BYTES);
+        let (mut entry_count, mut used_bytes) = (0, 0);
+        for entry in entries {
+            let entry_bytes = match estimate_location_bytes(&entry.locations) {
+                // Its only call is the acknowledgement.
+                0 => CALL_OVERHEAD_BYTES,
+                bytes => {
+                    call_count * CALL_OVERHEAD_BYTES
+                        + (call_count * bytes).min(bytes.max(MAX_FILTER_WINDOW_BYTES))
+                }
+            };
+            if entry_count > 0 && used_bytes + entry_bytes > max_bytes {
+                break;
+            }
+            entry_count += 1;
+            used_bytes += entry_bytes;
+        }
+        let reserved_bytes = used_bytes.min(max_bytes).saturating_sub(OWN_FILTER_BYTES);
+        total_bytes.fetch_add(reserved_bytes, Ordering::Relaxed);
+        (self.max_calls_per_entry, self.reservation) = (call_count, Some((total_bytes, reserved_bytes)));
+        entry_count
+    }
+
+    /// Leaves the entries from index `entry_count` on to the next page.
+    fn truncate_page(&mut self, entry_count: usize) {
+        if let Phase::Filtering { entries, next_cursor, .. } = &mut self.phase
+            && let Some(FilteredEntry { key, uuid, .. }) = entries.drain(entry_count..).next()
+        {
+            let start = ListEntry::Garbage { key, uuid, locations: Vec::new() }.build_start();
+            *next_cursor = Some(Cursor { bucket_id: self.layouts[0].bucket_id, start });
+        }
     }
 
     /// Filtering can divide locations, so it may shorten the page.
@@ -197,7 +258,7 @@ impl ListGarbageTask {
         layout_index: usize,
         reply: Reply,
     ) -> Result<(), Error> {
-        let Phase::Filtering { entries, next_cursor, .. } = &mut self.phase else { return Ok(()) };
+        let Phase::Filtering { entries, .. } = &mut self.phase else { return Ok(()) };
         let entry = &mut entries[index];
         match reply {
             Reply::Locations(locations)
@@ -224,13 +285,9 @@ impl ListGarbageTask {
             size_bytes += entry.size_bytes;
             size_bytes >= MAX_PAGE_CONTENT_BYTES
         });
-        if let Some(FilteredEntry { key, uuid, .. }) =
-            last_index.and_then(|index| entries.drain(index + 1..).next())
-        {
-            let start = ListEntry::Garbage { key, uuid, locations: Vec::new() }.build_start();
-            *next_cursor = Some(Cursor { bucket_id: self.layouts[0].bucket_id, start });
-        }
-        if index < entries.len() {
+        let entry_count = last_index.map_or(entries.len(), |index| index + 1);
+        self.truncate_page(entry_count);
+        if index < entry_count {
             self.advance_entry(context, index);
         }
         Ok(())
@@ -251,7 +308,9 @@ impl ListGarbageTask {
             // The entry waits until fewer references divide it.
             return entry.locations.clear();
         }
-        let call_count = (MAX_FILTER_WINDOW_BYTES / estimate_location_bytes(&entry.locations)).max(1);
+        let call_count = (MAX_FILTER_WINDOW_BYTES / estimate_location_bytes(&entry.locations))
+            .max(1)
+            .min(self.max_calls_per_entry);
         for (layout_index, layout) in
             self.layouts.iter().enumerate().skip(entry.layout_index + 1).take(call_count)
         {

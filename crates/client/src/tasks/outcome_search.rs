@@ -19,7 +19,7 @@ const MAX_BUCKET_COUNT: usize = 512;
 /// Limits the calls of all searches of one client. Beyond it, each search has one call at a time.
 const MAX_SEARCH_BYTES: usize = 4 << 20;
 /// The state of a call, its timer and its position.
-const CALL_OVERHEAD_BYTES: usize = 2 << 10;
+pub(super) const CALL_OVERHEAD_BYTES: usize = 2 << 10;
 
 pub(super) struct OutcomeSearch {
     /// Oldest first. It ends at the oldest bucket that has not answered `BucketDeleted`.

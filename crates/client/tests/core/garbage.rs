@@ -50,10 +50,9 @@ fn filter_an_entry_through_many_later_buckets_in_few_round_trips() {
     assert!(round_count < 50, "round_count is {round_count}");
 }
 
-/// A proxy charges a listing 500 KiB, and a call takes about 2 KiB. journal/outcome-searches-exceed-memory.md has the measurements.
+/// A proxy charges a listing 500 KiB, and a call takes about 2 KiB. journal/garbage-listings-exceed-proxy-memory.md has the measurements.
 #[test]
-#[should_panic(expected = "the filter calls exceed the memory that a proxy charges")]
-fn known_issue_exceed_charged_memory_with_garbage_listings_of_recreated_bucket() {
+fn keep_garbage_listings_of_recreated_bucket_within_charged_memory() {
     let (listing_count, charged_kib_per_listing, kib_per_call) = (64, 500, 2);
     let mut harness = Harness::new();
     for _ in 0..listing_count {
@@ -86,4 +85,70 @@ fn known_issue_exceed_charged_memory_with_garbage_listings_of_recreated_bucket()
         filter_count * kib_per_call <= listing_count * charged_kib_per_listing,
         "the filter calls exceed the memory that a proxy charges: {filter_count} are outstanding"
     );
+}
+
+/// Starts a listing of a name with 500 deleted buckets, and answers its scans from the 7 entries of the first.
+fn scan_garbage_page(harness: &mut Harness, continuation_token: Option<String>) {
+    let request = ListGarbage { bucket: BUCKET.into(), continuation_token, ..ListGarbage::default() };
+    harness.submit_with_options(
+        Operation::ListGarbage(request),
+        build_options(5000, u32::MAX, RetryPolicy::Immediate),
+    );
+    harness.answer_get_bucket(build_entry(&Vec::from_iter(1..=500), Some(501)));
+    for sent in std::mem::take(&mut harness.requests) {
+        let ShardRequest::Scan(scan) = sent.get_shard_request().clone() else { panic!("expected a scan") };
+        let build_garbage = |key| ListEntry::Garbage {
+            key,
+            uuid: Uuid::nil(),
+            locations: [0, 501].map(|volume_id| Location { volume_id, ..Location::default() }).into(),
+        };
+        let start = scan.range.start.split().unwrap().2;
+        let entries = (0..7)
+            .map(|index| build_garbage(index.to_string()))
+            .filter(|entry| entry.build_start().as_slice() >= start)
+            .collect();
+        let response = ScanResponse { entries, reached: scan.range.end, is_size_limited: false };
+        harness.answer(&sent, Ok(Reply::Scan(response)));
+    }
+}
+
+/// The current bucket references volume 501.
+fn answer_filters(harness: &mut Harness) {
+    harness.answer_in_rounds(|sent| match sent.get_shard_request().clone() {
+        ShardRequest::Query { query: KeyQuery::FilterGarbage { mut locations, .. }, position } => {
+            locations.retain(|location| location.volume_id != u64::from(position.split().unwrap().1.0));
+            Ok(Reply::Locations(locations))
+        }
+        request => panic!("request is {request:?}; expected a filter"),
+    });
+}
+
+fn filter_garbage_page(harness: &mut Harness) -> GarbagePage {
+    answer_filters(harness);
+    let Output::Garbage(page) = harness.take_output() else { panic!("expected a page of garbage") };
+    assert!(page.entries.iter().all(|entry| entry.locations == [Location::default()]), "{page:?}");
+    page
+}
+
+#[test]
+fn list_every_entry_in_short_pages_while_other_listings_hold_the_shared_memory() {
+    let (mut harness, mut continuation_token) = (Harness::new(), None);
+    let mut other_requests = Vec::new();
+    for _ in 0..2 {
+        scan_garbage_page(&mut harness, None);
+        other_requests.push(harness.take_any_request());
+        answer_filters(&mut harness);
+    }
+    for index in 0..7 {
+        scan_garbage_page(&mut harness, continuation_token);
+        let page = filter_garbage_page(&mut harness);
+        assert_eq!(Vec::from_iter(page.entries.into_iter().map(|entry| entry.key)), [index.to_string()]);
+        continuation_token = page.next_continuation_token;
+    }
+    for sent in other_requests {
+        harness.requests.push_back(sent);
+        filter_garbage_page(&mut harness);
+    }
+    scan_garbage_page(&mut harness, None);
+    assert_eq!(filter_garbage_page(&mut harness).entries.len(), 7);
 }
