@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
-use zonemeta_protocol::limits::{MAX_KEY_BYTES, MAX_PAGE_ENTRIES};
+use zonemeta_protocol::limits::{MAX_KEY_BYTES, MAX_PAGE_ENTRIES, validate_bucket_name};
 use zonemeta_protocol::{Error, ErrorCode, ListObjects, Operation};
 
 use crate::Call;
@@ -19,6 +19,8 @@ use crate::failure::truncate_text;
 /// The total budget, as a multiple of one bucket's.
 const BUCKET_SHARE_COUNT: usize = 3;
 const MIN_REFUSED_BODY_BYTES: usize = 256 << 10;
+/// The start of a large body that is searched for the names of overloaded buckets.
+const SEARCHED_BODY_BYTES: usize = 4 << 10;
 /// Replaces [`MIN_REFUSED_BODY_BYTES`] for the bucket of a connection's latest call, if that found no memory.
 const MIN_REFUSED_RETRY_BYTES: usize = 4 << 10;
 /// Such a connection has a body parsed again after this many refusals, because the bucket may have memory again.
@@ -113,13 +115,30 @@ impl CallMemory {
 
     /// Refuses a large body before the time and the memory are spent to parse it, if its call could likely not wait.
     pub fn check_body_size(&self, body: &[u8], retries: &RetryFilter) -> Result<(), Error> {
+        let is_full = self.is_request_limit_reached();
+        let is_refused = body.len() >= MIN_REFUSED_RETRY_BYTES
+            && (self.waiting.available_permits() < self.max_waiting_bytes / 2 || is_full)
+            && ((body.len() >= MIN_REFUSED_BODY_BYTES
+                && (is_full || self.names_overloaded_bucket(&body[..SEARCHED_BODY_BYTES])))
+                || retries.take_refusal(body));
+        if is_refused { Err(self.build_limit_error()) } else { Ok(()) }
+    }
+
+    fn is_request_limit_reached(&self) -> bool {
         let max_request_bytes =
             BUCKET_SHARE_COUNT * self.max_bucket_bytes / REQUEST_COPY_COUNT + self.max_waiting_bytes;
-        let is_refused = body.len() >= MIN_REFUSED_RETRY_BYTES
-            && (self.waiting.available_permits() < self.max_waiting_bytes / 2
-                || self.request_bytes.load(Ordering::Relaxed) >= max_request_bytes)
-            && (body.len() >= MIN_REFUSED_BODY_BYTES || retries.take_refusal(body));
-        if is_refused { Err(self.build_limit_error()) } else { Ok(()) }
+        self.request_bytes.load(Ordering::Relaxed) >= max_request_bytes
+    }
+
+    /// Whether `body` names a bucket that has calls in progress, and whose next one would wait. A semaphore with a waiter
+    /// has no available permit.
+    fn names_overloaded_bucket(&self, body: &[u8]) -> bool {
+        let total_count = self.total.available_permits();
+        self.buckets.lock().unwrap().iter().any(|(bucket, budget)| {
+            budget.upgrade().is_some_and(|budget| budget.available_permits().min(total_count) == 0)
+                && validate_bucket_name(bucket).is_ok()
+                && contains_string(body, bucket)
+        })
     }
 
     /// Reserves the memory of `call`, and subtracts the wait for it from `timeout`. A batch
@@ -155,13 +174,18 @@ impl CallMemory {
             CallReservation { permits: Vec::new(), request: Some((&self.request_bytes, request_bytes)) };
         // A request above `max_waiting_bytes` can wait while no other does.
         let request_bytes = request_bytes.min(self.max_waiting_bytes);
-        for budget in [self.get_bucket_budget(bucket), self.total.clone()] {
+        let bucket_budget = self.get_bucket_budget(bucket);
+        // The calls of other buckets may keep `waiting` full.
+        let is_only_call = Arc::strong_count(&bucket_budget) == 1;
+        for budget in [bucket_budget, self.total.clone()] {
             if let Ok(permit) = budget.clone().try_acquire_many_owned(permit_count) {
                 reservation.permits.push(permit);
                 continue;
             }
-            let _waiting =
-                self.waiting.try_acquire_many(request_bytes as u32).map_err(|_| self.build_limit_error())?;
+            let waiting = self.waiting.try_acquire_many(request_bytes as u32);
+            if waiting.is_err() && (!is_only_call || self.is_request_limit_reached()) {
+                return Err(self.build_limit_error());
+            }
             // A call that starts later would likely time out after its work is done.
             let permit =
                 tokio::time::timeout_at(start_time + *timeout / 2, budget.acquire_many_owned(permit_count));
@@ -235,6 +259,8 @@ fn estimate_listing_memory(listing: &ListObjects, content_bytes: usize) -> (&str
 
 #[cfg(test)]
 mod tests {
+    use std::task::{Context, Poll, Waker};
+
     use zonemeta_protocol::ListGarbage;
 
     use super::*;
@@ -288,6 +314,38 @@ mod tests {
         let _waiting = memory.waiting.try_acquire_many(memory.max_waiting_bytes as u32).unwrap();
         for body in ["other", "flooded-2", "not-flooded"].into_iter().flat_map(build_bodies) {
             assert!(memory.check_body_size(&body, &retries).is_ok());
+        }
+    }
+
+    #[tokio::test]
+    async fn admit_large_body_of_idle_bucket_while_other_buckets_fill_the_queue() {
+        for flooded_count in [1, 3, 5] {
+            let memory = CallMemory::new(8 << 20);
+            let reserve_memory = async |bucket: String| {
+                let garbage_ids = vec!["0".repeat(100); 1000];
+                let call = Operation::AcknowledgeGarbage { bucket, garbage_ids }.into();
+                memory.reserve_memory(&call, &mut Duration::from_secs(600)).await
+            };
+            // Without `unconstrained`, tokio would make a call yield before it has joined a queue.
+            let start_call = |bucket| Box::pin(tokio::task::unconstrained(reserve_memory(bucket)));
+            let (mut reservations, mut waiters) = (Vec::new(), Vec::new());
+            for index in 0..100 {
+                let mut call = start_call(format!("flooded-{}", index % flooded_count));
+                match call.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                    Poll::Ready(result) => reservations.push(result),
+                    Poll::Pending => waiters.push(call),
+                }
+            }
+            assert!(reservations.last().unwrap().is_err(), "the queue is not full");
+            for (bucket, is_parsed) in [("flooded-0", false), ("other", true)] {
+                for mut body in build_bodies(bucket) {
+                    body.resize(MIN_REFUSED_BODY_BYTES, b' ');
+                    let result = memory.check_body_size(&body, &RetryFilter::default());
+                    assert_eq!(result.is_ok(), is_parsed, "bucket={bucket}, flooded_count={flooded_count}");
+                }
+            }
+            let release_memory = async { drop((waiters, reservations)) };
+            tokio::join!(biased; reserve_memory("other".into()), release_memory).0.unwrap();
         }
     }
 
