@@ -99,6 +99,17 @@ def test_leave_the_first_address_of_a_host_when_it_fails(monkeypatch, state):
         assert ports == expected
 
 
+@pytest.mark.parametrize("host_format", ["127.0.{}.{}", "fd00:{}::{}"])
+def test_leave_a_subnet_after_two_of_its_addresses_fail(monkeypatch, host_format):
+    hosts = [host_format.format(subnet, number) for subnet in (1, 2) for number in (1, 2, 3)]
+    addresses = [(*ADDRESSES[0][:-1], (host, 1)) for host in hosts]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_arguments, **_options: addresses)
+    resolver = Resolver("proxies.invalid", 1)
+    for index in (0, 1, 3):
+        assert resolver.sort_addresses(resolver.resolve_host(TIMEOUT_S))[0] == addresses[index]
+        resolver.demote_address(addresses[index][-1])
+
+
 @pytest.mark.parametrize(("serving_port", "is_demoted"), [(1, False), (2, True)])
 def test_leave_a_cut_off_address_while_another_address_serves(monkeypatch, serving_port, is_demoted):
     now_s, pools = [0.0], []

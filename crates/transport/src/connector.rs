@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -29,7 +29,7 @@ pub async fn connect_addresses(mut addresses: Vec<SocketAddr>) -> io::Result<Tcp
     {
         let mut attempts = UNCONFIRMED_ATTEMPTS.lock().expect("no holder panics");
         attempts.retain(|_, started_at| started_at.elapsed() < DEMOTION_TIME);
-        addresses.sort_by_key(|address| attempts.get(address).copied());
+        sort_addresses(&mut addresses, &attempts);
     }
     let (mut addresses, mut connections) = (addresses.into_iter(), JoinSet::new());
     let mut last_error = io::Error::other("the host name resolves to no IP address");
@@ -51,6 +51,26 @@ pub async fn connect_addresses(mut addresses: Vec<SocketAddr>) -> io::Result<Tcp
             },
             () = tokio::time::sleep(ATTEMPT_DELAY), if addresses.len() > 0 => {}
         }
+    }
+}
+
+/// Two failures may be those of a zone, whose addresses tend to share a prefix. Each hung one would cost a timeout.
+fn sort_addresses(addresses: &mut [SocketAddr], attempts: &BTreeMap<SocketAddr, Instant>) {
+    addresses.sort_by_key(|address| attempts.get(address));
+    if let [.., previous, latest] = *addresses
+        && attempts.contains_key(&previous)
+    {
+        addresses.sort_by_key(|address| {
+            (attempts.get(address), count_common_prefix_bits(address.ip(), latest.ip()))
+        });
+    }
+}
+
+fn count_common_prefix_bits(left: IpAddr, right: IpAddr) -> u32 {
+    match (left, right) {
+        (IpAddr::V4(left), IpAddr::V4(right)) => (left.to_bits() ^ right.to_bits()).leading_zeros(),
+        (IpAddr::V6(left), IpAddr::V6(right)) => (left.to_bits() ^ right.to_bits()).leading_zeros(),
+        _ => 0,
     }
 }
 
@@ -105,6 +125,16 @@ mod tests {
         for _ in 0..2 {
             assert_eq!(connect_and_get_peer(&addresses).await, addresses[1]);
             record_handshake(addresses[1]);
+        }
+    }
+
+    #[tokio::test]
+    async fn leave_subnet_after_two_addresses_complete_no_handshake() {
+        let listeners = ["127.0.5.1:0", "127.0.5.2:0", "127.0.5.3:0", "127.0.6.1:0"]
+            .map(|address| std::net::TcpListener::bind(address).unwrap());
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        for index in [0, 1, 3, 2, 0] {
+            assert_eq!(connect_and_get_peer(&addresses).await, addresses[index]);
         }
     }
 

@@ -26,6 +26,13 @@ MAX_REFRESH_WAIT_S = 0.1
 MIN_DEMOTION_AGE_S = 30
 
 
+def count_common_prefix_bits(left: SocketAddress, right: SocketAddress) -> int:
+    left_ip, right_ip = ipaddress.ip_address(left[0]), ipaddress.ip_address(right[0])
+    if left_ip.version != right_ip.version:
+        return 0
+    return left_ip.max_prefixlen - (int(left_ip) ^ int(right_ip)).bit_length()
+
+
 class Resolver:
     """Callers share the lookup in progress, so a silent name server does not accumulate threads."""
 
@@ -89,7 +96,13 @@ class Resolver:
         )
 
     def sort_addresses(self, addresses: list[Address]) -> list[Address]:
-        criteria = (self._demoted_at, self._left_at)
+        demoted_at, now = self._demoted_at, time.monotonic()
+        failures = [address for address, since in demoted_at.items() if now - since < MIN_DEMOTION_AGE_S]
+        # Two failures may be those of a zone, whose addresses tend to share a prefix. Each would cost an attempt.
+        if len(failures) > 1:
+            latest = max(failures, key=demoted_at.__getitem__)
+            addresses = sorted(addresses, key=lambda entry: count_common_prefix_bits(entry[-1], latest))
+        criteria = (demoted_at, self._left_at)
         return sorted(addresses, key=lambda entry: [times.get(entry[-1], -math.inf) for times in criteria])
 
     def prefetch_addresses(self) -> None:
