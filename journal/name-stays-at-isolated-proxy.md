@@ -26,7 +26,7 @@ In both variants of the tester's script, no call then failed from 10 s after the
 **First attempt.** Every suspicion and each further 3 s of silence changed the address. An independent model-run review found that a response that took over 3.3 s to arrive then never completed.
 
 **Second attempt.** Suspicion changed the address at most once in 15 s. Two further reviews found that a zone's loss 2 s after a proxy's pause of 0.6 s then stopped the client for 15.4 s. It now takes under 1 s.
-A congested client can still wait that long.
+A congested client [needs 5 s](congested-client-keeps-silent-address.md).
 
 **Cost.** With such a name, a proxy's pause of 250 ms costs each client a handshake, and repeats its calls, as it does with a list of addresses.
 

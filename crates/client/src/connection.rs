@@ -135,6 +135,10 @@ impl Connection {
         }
     }
 
+    pub fn is_dialing(&self) -> bool {
+        self.dial.is_some()
+    }
+
     /// Makes later dials prefer the other IP addresses of the host name. Returns whether it has any.
     pub fn demote_address(&self) -> bool {
         let Some(socket) = &self.socket else {

@@ -45,8 +45,11 @@ impl Connections {
     }
 
     /// See [`crate::Effect::ChangeAddress`].
-    pub fn change_address(&mut self, now: Now, core: &mut ClientCore, id: ConnectionId) {
-        if self.connections.get(&id).is_some_and(|connection| connection.demote_address()) {
+    pub fn change_address(&mut self, now: Now, core: &mut ClientCore, id: ConnectionId, is_dial_only: bool) {
+        if let Some(connection) = self.connections.get(&id)
+            && (!is_dial_only || connection.is_dialing())
+            && connection.demote_address()
+        {
             self.end_connection(now, core, id, Disconnect::Lost);
         }
     }

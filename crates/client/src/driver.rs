@@ -269,8 +269,8 @@ impl Driver {
                 );
             }
             Effect::Close { connection } => self.connections.close_connection(connection),
-            Effect::ChangeAddress { connection } => {
-                self.connections.change_address(now, &mut self.core, connection)
+            Effect::ChangeAddress { connection, is_dial_only } => {
+                self.connections.change_address(now, &mut self.core, connection, is_dial_only)
             }
             Effect::Finished { operation, result, attempts } => {
                 let recipient = self

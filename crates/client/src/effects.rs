@@ -37,10 +37,12 @@ pub enum Effect {
     Close {
         connection: ConnectionId,
     },
-    /// The proxy at this connection fails operations, or is silent. If its host name has another IP address, the host ends the
+    /// The endpoint at this connection fails operations, or is silent. If its host name has another IP address, the host ends the
     /// connection with [`Disconnect::Lost`], and prefers that address for the next dial.
     ChangeAddress {
         connection: ConnectionId,
+        /// Whether the connection stays if it has completed its handshake.
+        is_dial_only: bool,
     },
     /// Emitted exactly once per submitted operation.
     Finished {

@@ -21,6 +21,12 @@ const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ADDRESS_CHANGE_INTERVAL: Duration = Duration::from_secs(2);
 /// As long as a silent connection lasts by default.
 const SILENCE_CHANGE_INTERVAL: Duration = Duration::from_secs(15);
+/// The default timeout, so a queue that explained a longer silence would be of no use.
+const MAX_CONGESTED_SILENCE: Duration = Duration::from_secs(5);
+/// A change has no effect while the cached result of the name has no other address, but it refreshes that result.
+const CHANGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// For this long, a command keeps other calls at a failing proxy. A stopping proxy has exited by then.
+const MAX_COMMAND_WAIT: Duration = Duration::from_secs(3);
 
 impl Router {
     fn list_endpoints(&self) -> Vec<PeerIndex> {
@@ -116,7 +122,7 @@ impl Router {
         }
         let interval = ((now - failing_since) / 2).clamp(MIN_ROUND_INTERVAL, MAX_ADDRESS_CHANGE_INTERVAL);
         self.peers[proxy].address_change_times = Some((failing_since, now + interval));
-        if self.can_repeat_calls(proxy) {
+        if self.can_repeat_calls(proxy, failing_since) {
             self.request_address_change(proxy);
         }
     }
@@ -125,31 +131,53 @@ impl Router {
     /// the next connection.
     pub(super) fn change_silent_proxy_address(&mut self, proxy: PeerIndex) {
         let (now, peer) = (self.get_time(), &self.peers[proxy]);
-        let is_due = now >= peer.next_silence_change_at
-            || !(self.core_context.window.is_congested() || self.has_interrupted_call(proxy));
-        if peer.established_at.is_some() && is_due && self.can_repeat_calls(proxy) {
+        let may_be_queued = self.core_context.window.is_congested() && !self.is_address_change_overdue(proxy);
+        let is_due =
+            now >= peer.next_silence_change_at || !(may_be_queued || self.has_interrupted_call(proxy));
+        if peer.established_at.is_some()
+            && is_due
+            && self.can_repeat_calls(proxy, peer.silent_since.unwrap_or(now))
+        {
             self.peers[proxy].next_silence_change_at = now + SILENCE_CHANGE_INTERVAL;
             self.request_address_change(proxy);
         }
     }
 
-    /// Whether a call at `proxy` began before the latest change of address that its silence caused.
-    fn has_interrupted_call(&self, proxy: PeerIndex) -> bool {
-        let next_change_at = self.peers[proxy].next_silence_change_at;
-        self.copies.iter_peer_copies(proxy).any(|(_, copy)| {
-            let call = &self.calls[copy.call];
-            call.deadline + SILENCE_CHANGE_INTERVAL <= next_change_at + call.options.timeout
+    /// Whether `peer` is a suspect proxy whose silence has lasted [`MAX_CONGESTED_SILENCE`], and no change of its address
+    /// was requested within [`CHANGE_RETRY_INTERVAL`].
+    pub(super) fn is_address_change_overdue(&self, peer: PeerIndex) -> bool {
+        let peer = &self.peers[peer];
+        peer.suspect_since.and(peer.silent_since).is_some_and(|silent_since| {
+            self.is_proxied()
+                && self.get_time() - silent_since >= MAX_CONGESTED_SILENCE
+                && peer.next_silence_change_at + CHANGE_RETRY_INTERVAL
+                    <= self.get_time() + SILENCE_CHANGE_INTERVAL
         })
     }
 
-    fn can_repeat_calls(&self, proxy: PeerIndex) -> bool {
-        !self.copies.iter_peer_copies(proxy).any(|(_, copy)| needs_connection(&self.calls[copy.call].request))
+    fn has_interrupted_call(&self, proxy: PeerIndex) -> bool {
+        self.copies.iter_peer_copies(proxy).any(|(_, copy)| self.calls[copy.call].has_lost_copy)
     }
 
-    /// One host name can stand for several proxies. Does nothing if `peer` is a node.
+    /// A command is interrupted at most once, and only for the sake of calls that are not commands.
+    fn can_repeat_calls(&self, proxy: PeerIndex, failing_since: MonotonicTime) -> bool {
+        let may_interrupt_command = self.get_time() - failing_since >= MAX_COMMAND_WAIT
+            && self.calls.values().any(|call| !needs_connection(&call.request));
+        self.copies.iter_peer_copies(proxy).all(|(_, copy)| {
+            let call = &self.calls[copy.call];
+            (may_interrupt_command && !call.has_lost_copy) || !needs_connection(&call.request)
+        })
+    }
+
+    /// One host name can stand for several proxies or seeds. Does nothing if `peer` is a registered node.
     pub(super) fn request_address_change(&mut self, peer: PeerIndex) {
-        let connection = self.peers[peer].connection.filter(|_| self.is_proxied());
-        self.core_context.effects.extend(connection.map(|connection| Effect::ChangeAddress { connection }));
+        let Some(connection) = self.peers[peer].connection.filter(|_| self.peers[peer].node.is_none()) else {
+            return;
+        };
+        // A seed that has completed its handshake may be sending a large page of the map.
+        self.core_context
+            .effects
+            .push_back(Effect::ChangeAddress { connection, is_dial_only: !self.is_proxied() });
     }
 
     /// Leaves a proxy at which an operation has failed. It may be cut off from that shard, or its own path congested.

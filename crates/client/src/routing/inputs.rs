@@ -138,6 +138,7 @@ impl Router {
             {
                 self.request_address_change(peer)
             }
+            None if self.is_address_change_overdue(peer) => self.change_silent_proxy_address(peer),
             None | Some(Escalation::Ping) => {}
             Some(Escalation::Suspect) => {
                 self.suspect_idle_endpoints(peer);

@@ -45,6 +45,8 @@ pub struct Harness {
     pub now_ms: u64,
     /// These nodes do not answer pings.
     pub silent_nodes: BTreeSet<u16>,
+    /// These complete no handshake.
+    pub hung_handshakes: BTreeSet<u16>,
     /// These reject pings.
     pub cut_off_proxies: BTreeSet<u16>,
     /// The proxies to which every endpoint's name resolves, in order of preference, if there are several.
@@ -64,6 +66,7 @@ impl Harness {
             core: ClientCore::new(settings, 1),
             now_ms: 1000,
             silent_nodes: BTreeSet::new(),
+            hung_handshakes: BTreeSet::new(),
             cut_off_proxies: BTreeSet::new(),
             resolved_proxies: VecDeque::new(),
             congested_node: None,
@@ -227,7 +230,9 @@ impl Harness {
                 }
                 Effect::Close { connection } => drop(self.connections.remove(&connection)),
                 Effect::ChangeAddress { .. } if self.resolved_proxies.is_empty() => {}
-                Effect::ChangeAddress { connection } => {
+                Effect::ChangeAddress { connection, is_dial_only: true }
+                    if !self.hung_handshakes.contains(&self.connections[&connection]) => {}
+                Effect::ChangeAddress { connection, .. } => {
                     self.resolved_proxies.rotate_left(1);
                     self.core.handle_disconnect(self.get_now(), connection, Disconnect::Lost);
                 }

@@ -342,3 +342,123 @@ fn change_address_of_one_name_after_timeout_at_proxy_but_not_after_rejection() {
         harness.take_error();
     }
 }
+
+/// Submits a get every 5 ms. All proxies but `silent_proxies` answer after a queue that congests the client's window.
+/// Returns the longest time without an answer.
+fn run_congested_load(
+    harness: &mut Harness,
+    silent_proxies: &[u16],
+    timeout_s: u64,
+    duration_ms: u64,
+) -> u64 {
+    let (mut answered_at_ms, mut max_outage_ms) = (harness.now_ms, 0);
+    for elapsed_ms in 0..duration_ms {
+        // The harness would answer pings without the queue.
+        let busy_proxies = harness.requests.iter().map(|sent| sent.node);
+        harness.silent_nodes = busy_proxies.chain(silent_proxies.iter().copied()).collect();
+        if elapsed_ms % 5 == 0 {
+            harness.submit_with_options(build_get(), Options::with_timeout(Duration::from_secs(timeout_s)));
+        }
+        harness.advance_time(1);
+        harness.requests.retain(|sent| !silent_proxies.contains(&sent.node));
+        let delay_ms = 110 + elapsed_ms / 200 % 3 * 20;
+        while let Some(sent) =
+            harness.requests.pop_front_if(|sent| sent.sent_at_ms + delay_ms <= harness.now_ms)
+        {
+            harness.answer(&sent, Ok(Reply::Record(None)));
+            answered_at_ms = harness.now_ms;
+        }
+        max_outage_ms = max_outage_ms.max(harness.now_ms - answered_at_ms);
+    }
+    max_outage_ms
+}
+
+#[test]
+fn leave_second_silent_address_under_congestion() {
+    for timeout_s in [5, 10, 50] {
+        let mut harness = connect_name(&[]);
+        run_congested_load(&mut harness, &[], timeout_s, 3_000);
+        run_congested_load(&mut harness, &[1], timeout_s, 4_000);
+        assert_eq!(harness.resolved_proxies[0], 2);
+        let outage_ms = run_congested_load(&mut harness, &[2], timeout_s, 20_000);
+        assert!(
+            outage_ms < 6_000,
+            "outage_ms is {outage_ms} with timeout_s={timeout_s}; expected under 6000"
+        );
+    }
+}
+
+#[test]
+fn keep_second_address_under_congestion_during_silence_below_default_timeout() {
+    let mut harness = connect_name(&[]);
+    for (silent_proxies, duration_ms) in [(&[][..], 3_000), (&[1], 4_000), (&[2], 4_800)] {
+        run_congested_load(&mut harness, silent_proxies, 5, duration_ms);
+    }
+    assert_eq!(harness.resolved_proxies[0], 2);
+}
+
+#[test]
+fn leave_hung_address_of_one_name_before_first_answer() {
+    let mut harness = Harness::new_cold(CoreSettings::new(vec!["endpoint:1".into()]));
+    harness.resolved_proxies.extend(1..=3);
+    harness.silent_nodes.insert(1);
+    harness.hung_handshakes.insert(1);
+    harness.submit(build_get());
+    let sent = std::iter::from_fn(|| harness.wait_for_request()).find(|sent| sent.node == 2);
+    harness.answer(&sent.expect("the second address is dialed"), Ok(Reply::Proxy));
+    serve_get(&mut harness, 2);
+}
+
+/// The page takes 4.5 s, and delays the answers to pings.
+#[test]
+fn keep_address_of_seed_during_slow_first_page() {
+    let mut harness = Harness::new_cold(CoreSettings::new(vec!["endpoint:1".into()]));
+    harness.resolved_proxies.extend(1..=3);
+    harness.silent_nodes.insert(1);
+    harness.submit(build_get());
+    harness.advance_time(4_500);
+    assert_eq!(harness.resolved_proxies[0], 1);
+}
+
+#[test]
+fn leave_failed_address_despite_command_while_other_calls_wait() {
+    let options = Options::with_timeout(Duration::from_secs(60));
+    for command in [Operation::GetStatus, Operation::DeleteBucket { bucket: BUCKET.into() }] {
+        for is_silent in [false, true] {
+            let mut harness = connect_name(&[1]);
+            harness.silent_nodes.extend(is_silent.then_some(1));
+            harness.submit_with_options(command.clone(), options);
+            harness.submit_with_options(build_get(), options);
+            for (duration_ms, proxy) in [(2_900, 1), (2_400, 2)] {
+                harness.advance_time(duration_ms);
+                assert_eq!(harness.resolved_proxies[0], proxy, "command={command:?}, is_silent={is_silent}");
+            }
+        }
+    }
+}
+
+#[test]
+fn interrupt_command_once_while_all_addresses_refuse_other_calls() {
+    let mut harness = connect_name(&[1, 2, 3]);
+    for operation in [Operation::GetStatus, build_get()] {
+        harness.submit_with_options(operation, Options::with_timeout(Duration::from_secs(60)));
+    }
+    harness.advance_time(30_000);
+    let body = RequestBody::Execute(EncodedOperation::new(&Operation::GetStatus));
+    assert_eq!(harness.requests.iter().filter(|sent| sent.request.body == body).count(), 2);
+}
+
+#[test]
+fn leave_silent_address_after_its_name_gains_another() {
+    for (update_delay_ms, max_delay_ms) in [(1_000, 5_200), (7_000, 8_200)] {
+        let mut harness = connect_proxies(1);
+        harness.silent_nodes.insert(1);
+        let started_at_ms = harness.now_ms;
+        harness.submit_with_options(build_get(), Options::with_timeout(Duration::from_secs(60)));
+        harness.advance_time(update_delay_ms);
+        harness.resolved_proxies.extend(1..=2);
+        serve_get(&mut harness, 2);
+        let delay_ms = harness.now_ms - started_at_ms;
+        assert!(delay_ms <= max_delay_ms, "delay_ms is {delay_ms}; expected at most {max_delay_ms}");
+    }
+}

@@ -1,0 +1,15 @@
+# One command kept all calls of a client at a lost proxy
+
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** A Rust client had one name for three proxies. With a `create_bucket` in progress at its zone's loss, no put succeeded for 15.8 s.
+With `get_status` or `list_buckets` every second, none succeeded for as long as the zone was cut off.
+
+**Cause.** These calls [keep their connection](name-stays-at-isolated-proxy.md). The skipped change of address was not tried again, and overlapping commands prevented it for ever.
+
+**Fix.** Once the proxy has failed for 3 s, commands no longer keep the connection if other calls wait. Each is interrupted only once, so it completes even if all proxies refuse.
+The tester's script then saw 6.1 to 7.2 s.
+
+**Cost.** An interrupted creation or deletion of a bucket ends in `outcome_unknown`, as it does with a list of addresses.
+
+**Tests.** `leave_failed_address_despite_command_while_other_calls_wait` and `interrupt_command_once_while_all_addresses_refuse_other_calls`.

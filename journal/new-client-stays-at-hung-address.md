@@ -1,0 +1,14 @@
+# A new client stayed at a hung address of a name
+
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** One of a name's three proxies or nodes was stopped with SIGSTOP. Every command that dialed it exited with 5, and a new Rust client's first put took 16 s.
+
+**Cause.** The client changed an address only once it knew that its endpoints were proxies, which takes an answer.
+
+**Fix.** A seed's dial that completes no handshake within 3 s changes the address too. The tester's commands then succeeded in 3.7 to 4.7 s on a busy machine.
+A seed's connection stays after its handshake, because a large page of the map could otherwise never arrive.
+
+**Cost.** If a seed's name has several addresses, its handshake must complete within 3 s. Little of a command's default timeout remains after a hung address.
+
+**Tests.** `leave_hung_address_of_one_name_before_first_answer` and `keep_address_of_seed_during_slow_first_page`.
