@@ -127,8 +127,10 @@ fn recover_node(
         replicas[assignment.find_shard_worker(replica.get_shard_id())].push(replica);
     }
 
-    let incarnation = disk.identity.history.record_start(disk_id, rng.random(), position.sequence);
-    disk.write_identity()?;
+    if disk.was_downgraded() {
+        claims.discard_old_rows(&*engine)?;
+    }
+    let incarnation = disk.record_start(rng.random(), position.sequence, map.get_cluster_version())?;
     let liveness = Liveness::new(
         initial_cluster.map.cluster_id,
         node_id,

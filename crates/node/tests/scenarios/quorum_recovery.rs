@@ -724,11 +724,62 @@ fn replace_old_rows_on_a_full_disk_once_their_shard_reaches_the_node() {
     assert!(!cluster[third].get_workers()[0].has_old_rows());
 }
 
+#[test]
+fn recover_child_from_old_rows_before_the_upgrade() {
+    let (mut cluster, child, third) = start_with_old_rows(zonemeta_protocol::VERSION_6 - 1);
+    recover_child_from_old_rows(&mut cluster, child, third);
+}
+
+/// Restarts `node_id` twice. The first start leaves `start-nonces` unchanged, as one of 0.2.0 does.
+fn restart_with_downgrade(cluster: &mut Cluster, node_id: NodeId) {
+    let path = cluster[node_id].settings.data_directory.join("start-nonces");
+    let contents = cluster[node_id].disk.fs.read_file(&path).unwrap();
+    cluster[node_id].get_node().unwrap().engine.flush().unwrap();
+    cluster[node_id].cycle_power();
+    cluster.run_for(SECOND);
+    assert!(cluster[node_id].get_workers()[0].has_old_rows());
+    cluster[node_id].disk.fs.replace_file(&path, &contents).unwrap();
+    cluster[node_id].cycle_power();
+    cluster.run_for(SECOND);
+}
+
+#[test]
+fn discard_old_rows_durably_after_a_downgrade() {
+    let (mut cluster, _, third) = start_with_old_rows(zonemeta_protocol::VERSION_6 - 1);
+    restart_with_downgrade(&mut cluster, third);
+    cluster[third].cycle_power();
+    cluster.run_for(SECOND);
+    assert!(!cluster[third].get_workers()[0].has_old_rows());
+    assert!(!cluster.has_record(third, UPPER_KEY));
+}
+
+#[test]
+fn keep_rows_that_a_replica_has_claimed_during_a_downgrade() {
+    let (mut cluster, _, third) = start_with_old_rows(zonemeta_protocol::VERSION_6 - 1);
+    let engine = cluster[third].get_node().unwrap().engine.clone();
+    let list_key = [&[row_keys::REPLICA_FAMILY][..], &[0xFF; 8], &[4]].concat();
+    let mut builder = zonemeta_storage::WriteBatchBuilder::default();
+    builder.put_row(&list_key, &engine.get(&list_key).unwrap().unwrap());
+    cluster.network.remove_all_rules();
+    cluster.assert_shard_recovery(CHILD);
+    // 0.2.0 leaves a claimed range in the list.
+    engine.write(&[builder.take_batch()]).unwrap();
+    restart_with_downgrade(&mut cluster, third);
+    assert!(!cluster[third].get_workers()[0].has_old_rows());
+    assert!(cluster.has_record(third, UPPER_KEY), "the voter has erased the rows of its replica");
+    cluster.assert_shard_recovery(CHILD);
+}
+
 /// journal/removed-parent-erases-unknown-child.md has the cause.
 #[test]
 #[should_panic(expected = "the voter has erased the child's rows")]
 fn known_issue_erase_rows_of_missed_split_before_the_upgrade() {
-    start_with_old_rows(zonemeta_protocol::VERSION_6 - 1);
+    let (mut cluster, [.., third]) = Cluster::start_with(0, |settings| {
+        settings.initial_cluster_version = zonemeta_protocol::VERSION_6 - 1
+    });
+    split_without_voter(&mut cluster, third);
+    move_to_new_node(&mut cluster, SHARD, third);
+    remove_parent_with_stale_map(&mut cluster, third);
 }
 
 #[test]

@@ -6,10 +6,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{PositionRange, VERSION_6};
-use zonemeta_storage::{KeySpan, StorageResult, WriteBatchBuilder};
+use zonemeta_protocol::PositionRange;
+use zonemeta_storage::{Engine, KeySpan, StorageResult, WriteBatchBuilder};
 
-use crate::{ReplicaContext, row_keys};
+use crate::{RangeClaims, ReplicaContext, row_keys};
 
 /// The state of the replica that had a range of old rows.
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,6 +60,23 @@ impl OldRows {
     }
 }
 
+impl RangeClaims {
+    /// Durably erases all old rows. Call at the first start after one of 0.2.0, which claims and erases ranges without
+    /// removing them from the list. Blocks.
+    pub fn discard_old_rows(&self, engine: &dyn Engine) -> StorageResult<()> {
+        let (claims, mut old_rows) = (self.lock_ranges(), self.lock_old_rows());
+        if old_rows.is_empty() {
+            return Ok(());
+        }
+        let mut builder = WriteBatchBuilder::default();
+        claims.values().for_each(|claim| old_rows.remove_range(claim, &mut builder));
+        old_rows.0.drain(..).for_each(|(range, _)| row_keys::erase_position_rows(&range, &mut builder));
+        old_rows.put_row(&mut builder);
+        engine.write(&[builder.take_batch()])?;
+        engine.flush()
+    }
+}
+
 impl ReplicaContext {
     /// Keeps the rows of `range` if `origin` says that there are any, and erases them otherwise. The caller
     /// holds the lock of the claims until it has written `builder`, and ends its claim of `range` meanwhile.
@@ -69,8 +86,7 @@ impl ReplicaContext {
         origin: Option<RowOrigin>,
         builder: &mut WriteBatchBuilder,
     ) {
-        // 0.2.0 would claim the range without removing it from the list.
-        match origin.filter(|_| range.start < range.end && self.cluster_version >= VERSION_6) {
+        match origin.filter(|_| range.start < range.end) {
             Some(origin) => {
                 let mut old_rows = self.claims.lock_old_rows();
                 old_rows.0.push((range, origin));
