@@ -20,12 +20,28 @@ the operator empties its data directory.
 
 **Limit.** A failed checksum in the log, the identity or both manifests still abandons a disk at once. Waiting would not make that disk readable.
 Its files stay while both other voters are damaged (`keep_files_of_corrupt_disk_beside_two_damaged_voters`), and [after a recovery](recovery-removes-abandoned-data.md), but nothing reads their rows
-(`known_issue_abandon_last_intact_rows_with_a_corrupt_log`, `_a_corrupt_identity` and `_corrupt_manifests`). These fixes were rejected by reading, and not built:
+(`known_issue_abandon_last_intact_rows_with_a_corrupt_log`, `_a_corrupt_identity` and `_corrupt_manifests`). Two fixes were built, and neither is kept.
+
+*Repair from the abandoned disk.* The node also opened the abandoned engine, and replayed its log up to the first corrupt batch. Its empty replica answered requests for rows from them, as of
+their last entry. A voter accepts such rows only if its log still has that entry, and applies the later ones. 300 seeds of the simulator passed.
+
+| Corruption | Result |
+|---|---|
+| The identity | Repaired in six of six scenarios, and on idle real processes. After 30,000 puts of 4 KB during the node's absence, none of six damaged ranges was repaired in 40 s |
+| The log | Repaired in four of six scenarios. The test above still fails: the tables are older than the other voters' logs, and the entries in between are lost |
+| Both manifests | Repaired in none of six: the engine does not open |
+
+It also kept 57 MiB of removed files open, which is the space that [a rebuild on a full disk](abandoned-data-blocks-rebuild.md) waits for. That could be fixed. By reading, though, the second engine is outside the memory
+limit and writes to the last copy, and without an identity nothing shows that the directory belongs to this cluster, so rows of another could be served.
+
+*A second identity file*, written before the first. The test of the identity passes, but corrupting both files is then the same bug, as for the manifests. It adds a stored file
+that 0.2.0 would leave outdated, and does nothing for the log or the manifests.
+
+These were rejected by reading:
 
 | Approach | Why it fails |
 |---|---|
 | Start under the same disk ID | A corrupt log may have lost a vote or an acknowledged entry, and without the identity's history no peer can exclude a rollback. One damaged disk could then lose a write |
-| Repair the other voters from the abandoned tables | A repair needs rows as of the requester's applied entry. The tables end at the last flush, and without the rest of the log a key may have a later put or delete. The voter would serve an old version |
 | Order the tables without a manifest | Only the manifest says which tables are current and which ranges were deleted, so deleted rows could return |
 
 What remains is an offline tool that exports such rows as possibly outdated, for the operator to judge. It does not exist.

@@ -29,7 +29,9 @@ more may be wiped. Its skip must therefore be one value for all of these executi
 The first wins, because every recovery has that case. In the others, the reopened bucket assigns lower versions than its lost successor, and can
 later reach them. Shards that survive could report what they assigned, but they know no names, and in a small cluster they are lost with the controller.
 
-A creation with a floor, or an import, could wait until every voter of the controller has the recreation. That was not built: no restore would work while a zone is down.
+**Attempt.** The controller's leader withheld every answer with a recreation of a higher floor until all its voters had that entry. On three real processes with one down, a put had got
+version 2^50 + 1, and one after the recovery about 2^44. With the change, no put reached the lost bucket. But the creation returned `outcome_unknown` after 20 s, and `list_buckets` failed too.
+So the loss of one zone would stop such a restore and the catalog's listings, to protect against the loss of the other two. It is not kept, and did not cover imports.
 
 **Cost.** A successor's imports of locations need `restore_deleted` from the lower version on.
 

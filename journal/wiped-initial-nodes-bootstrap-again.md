@@ -12,11 +12,16 @@ outside its list, it takes part in no bootstrap until its restart, and logs the 
 **What remains.** If no added node sends a heartbeat to any of them in that time, because all are down, cut off or share no shard with them, the execution is that of a first start.
 `known_issue_start_second_cluster_while_added_node_is_down` shows it. Listing an added node in `[[nodes]]` prevents it.
 
-With the same configuration, empty disks and only each other's messages, the nodes must start a cluster the first time, and must not now. So only another input can separate the two. None of these was built:
+With the same configuration, empty disks and only each other's messages, the nodes must start a cluster the first time, and must not now. So only another input can separate the two.
+
+**Attempt.** A node took part in a bootstrap only with a file `bootstrap` in its data directory, which it removed on joining. That closes the gap: three wiped real processes started no second
+cluster beside a registered node that was down. But three new nodes with today's configurations started no first one either, as the argument above requires. Every installation
+procedure would need the new step, and one that repeats it for a replaced machine has the bug again. It is not kept.
+
+These inputs were not built:
 
 | Input | Why not |
 |---|---|
-| A one-time command that starts a cluster | It would close the gap, unless a script repeats it with the installation. Every new cluster would need that step, and no longer forms when its nodes start |
 | A marker beside the configuration | The service cannot write there, and a replaced machine loses it |
 | An expiry time in the configuration | It leaves the gap open until then, and for every existing configuration |
 | Heartbeats from the cluster to initial nodes without replicas | They would cover drained nodes, but none that is decommissioned or cut off |
