@@ -31,7 +31,14 @@ refuses the old request, so a command line or a proxy of 0.2.0 cannot change the
 
 ## Before `admin upgrade`
 
-The old request is used. A node of 0.2.0 may lead the controller, and it can neither store a count nor tell a delayed copy from a
+At first the old request was always used, although only a node of 0.2.0 needs it. On three upgraded processes at version 5, a replayed setting undid a later one.
+
+The client now counts its change there too, if the controller has had time for all reports and no live node lacks version 6. The leader keeps the count and the tokens in memory, and starts
+them at a value that depends on its term, so nothing is stored and an earlier leader's copies expire. After a change of leader, a running command repeats its change with the new count.
+The replay then had no effect, and none of 2,111 commands failed during an upgrade from the real 0.2.0, kills, a rollback and a second upgrade.
+If a node of 0.2.0 takes the lead within a command, that command can time out. `ignore_delayed_counted_change_before_the_upgrade` covers the controller.
+
+Otherwise, and with a command line or a proxy of 0.2.0, the old request is used. A node of 0.2.0 may lead the controller, and it can neither store a count nor tell a delayed copy from a
 repeated command: both are the same bytes. Refusing every change there would leave no way out after the loss of a node, because the
 upgrade needs every registered node, and a decommission is a change. `known_issue_apply_delayed_cluster_change_before_the_upgrade` shows it.
 

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, oneshot};
 use zonemeta_protocol::{
     ArbiterNeed, BucketOptions, BucketSummary, ClusterChange, ClusterStatus, DeleteObject, Error, ErrorCode,
-    ListObjects, Operation, Outcome, Output, Page, PlacementRequest, PlacementResponse, PlacementStatus,
-    PutObject, Record, RequestId, ShardId, ShardVerification, VERSION_6, Written, build_uuid,
+    ListObjects, MIN_UNSTORED_CHANGE_COUNT, Operation, Outcome, Output, Page, PlacementRequest,
+    PlacementResponse, PlacementStatus, PutObject, Record, RequestId, ShardId, ShardVerification, VERSION_6,
+    Written, build_uuid,
 };
 use zonemeta_transport::{read_clocks, read_monotonic_clock};
 
@@ -174,23 +175,33 @@ impl Client {
 
     /// Returns once the controller has recorded `change`. The resulting moves follow. From cluster version 6 on, it
     /// is applied at most once, and no copy of this or an earlier change takes effect afterwards.
+    /// The latter holds at version 5 too, unless a node or the proxy may run 0.2.0.
     pub async fn change_cluster(&self, change: ClusterChange) -> Result<PlacementStatus, Error> {
         let start_time = Instant::now();
-        let Some(mut change_count) = self.fetch_change_count(start_time).await? else {
-            return self
-                .with_remaining_time(start_time)
-                .request_placement(PlacementRequest::ChangeCluster(change))
-                .await;
-        };
+        let mut next_count = self.fetch_change_count(start_time).await?;
         let token = rand::random();
         loop {
+            let Some(change_count) = next_count else {
+                let request = PlacementRequest::ChangeCluster(change);
+                return self.with_remaining_time(start_time).request_placement(request).await;
+            };
             let request = PlacementRequest::ChangeClusterOnce { change_count, token, change: change.clone() };
             let cause = match self.with_remaining_time(start_time).fetch_placement_response(request).await? {
                 PlacementResponse::Status(status) => return Ok(status),
                 // Another operator's change has used the count, so no copy of this request is ever executed.
                 PlacementResponse::ChangeCount(count) => {
-                    change_count = count;
+                    next_count = Some(count);
                     continue;
+                }
+                // The leader or the cluster version has changed, so no earlier copy can still be executed.
+                PlacementResponse::ChangeExpired if change_count >= MIN_UNSTORED_CHANGE_COUNT => {
+                    match self.fetch_change_count(start_time).await {
+                        Ok(count) => {
+                            next_count = count;
+                            continue;
+                        }
+                        Err(error) => error,
+                    }
                 }
                 PlacementResponse::ChangeExpired => Error::new(
                     ErrorCode::OutcomeUnknown,
@@ -224,9 +235,14 @@ impl Client {
         }
     }
 
-    /// Returns `None` if the cluster or the proxy is below version 6.
+    /// Returns `None` if the proxy, or a node that may run, does not support version 6.
     async fn fetch_change_count(&self, start_time: Instant) -> Result<Option<u64>, Error> {
-        if self.get_placement(None).await?.cluster_version < VERSION_6 {
+        let status = self.with_remaining_time(start_time).get_placement(None).await?;
+        let has_old_node = status
+            .nodes
+            .iter()
+            .any(|node| node.max_version.map_or(node.is_live, |version| version < VERSION_6));
+        if status.cluster_version < VERSION_6 && (has_old_node || status.is_awaiting_reports) {
             return Ok(None);
         }
         match self

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
     BucketInfo, CatalogEntry, ClusterChange, ClusterMap, ClusterSettings, ControlRequest, ControlResponse,
-    ERA_SHIFT, Error, ErrorCode, MAX_NODE_COUNT, MonotonicTime, NodeMode, Operation, PlacementRequest,
-    PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply, ShardId, ShardRequest, SigningKey,
-    VERSION_6, codec,
+    ERA_SHIFT, Error, ErrorCode, MAX_NODE_COUNT, MIN_UNSTORED_CHANGE_COUNT, MonotonicTime, NodeMode,
+    Operation, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply,
+    ShardId, ShardRequest, SigningKey, VERSION_6, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
@@ -71,6 +71,9 @@ pub struct ControlMachine {
     change_count: u64,
     /// The tokens of the latest [`PlacementRequest::ChangeClusterOnce`] requests, by the count that each has used.
     change_tokens: BTreeMap<u64, u64>,
+    /// Version 5 stores neither. There, each leader counts from its own start, and keeps a token for each count since.
+    first_unstored_count: u64,
+    unstored_tokens: Vec<u64>,
     pub(crate) measurements: Measurements,
     pub(crate) arbiter_reports: ArbiterReports,
     pub(crate) planning: Planning,
@@ -108,6 +111,8 @@ impl ControlMachine {
             cluster_version,
             change_count: 0,
             change_tokens: BTreeMap::new(),
+            first_unstored_count: MIN_UNSTORED_CHANGE_COUNT,
+            unstored_tokens: Vec::new(),
             measurements: Measurements::default(),
             arbiter_reports: ArbiterReports::default(),
             planning: Planning::default(),
@@ -148,6 +153,13 @@ impl ControlMachine {
         }
     }
 
+    /// Separates this leader's unstored change counts from those of other terms. Call before the first request.
+    pub fn set_term(&mut self, term: u64) {
+        // Fibonacci hashing spreads the terms over 2^62 counts.
+        self.first_unstored_count =
+            MIN_UNSTORED_CHANGE_COUNT + (term.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 2);
+    }
+
     /// Returns `None` if a job answers `reply_id`.
     fn evaluate_placement_request(
         &mut self,
@@ -156,6 +168,8 @@ impl ControlMachine {
         request: PlacementRequest,
     ) -> Result<Option<PlacementResponse>, Error> {
         let now = context.now.monotonic;
+        let is_count_stored = self.cluster_version.max(context.cluster_version) >= VERSION_6;
+        let unstored_count = self.first_unstored_count + self.unstored_tokens.len() as u64;
         match request {
             PlacementRequest::GetStatus { change } => {
                 self.administer_cluster(context, reply_id, change, true)?
@@ -171,11 +185,23 @@ impl ControlMachine {
                 }
                 self.administer_cluster(context, reply_id, Some(change), false)?
             }
+            PlacementRequest::ChangeClusterOnce { change_count, token, change } if !is_count_stored => {
+                let token_index = change_count.wrapping_sub(self.first_unstored_count) as usize;
+                match self.unstored_tokens.get(token_index) {
+                    Some(&used) if used == token => {
+                        self.administer_cluster(context, reply_id, None, false)?
+                    }
+                    Some(_) => return Ok(Some(PlacementResponse::ChangeCount(unstored_count))),
+                    None if change_count == unstored_count => {
+                        self.administer_cluster(context, reply_id, Some(change), false)?;
+                        self.unstored_tokens.push(token);
+                    }
+                    None => return Ok(Some(PlacementResponse::ChangeExpired)),
+                }
+            }
             PlacementRequest::ChangeClusterOnce { change_count, token, change }
                 if change_count == self.change_count =>
             {
-                let cluster_version = self.cluster_version.max(context.cluster_version);
-                validate_range("cluster_version", cluster_version, VERSION_6, u32::MAX)?;
                 self.administer_cluster(context, reply_id, Some(change), false)?;
                 // Also after a change without effect: `admin resume` must stop an earlier command that timed out.
                 self.change_count += 1;
@@ -200,7 +226,8 @@ impl ControlMachine {
                 return Ok(Some(PlacementResponse::RemovedAddresses(addresses)));
             }
             PlacementRequest::GetChangeCount => {
-                return Ok(Some(PlacementResponse::ChangeCount(self.change_count)));
+                let change_count = if is_count_stored { self.change_count } else { unstored_count };
+                return Ok(Some(PlacementResponse::ChangeCount(change_count)));
             }
             PlacementRequest::SplitShard { bucket, key } => {
                 return Ok(Some(PlacementResponse::Split(self.request_split(now, &bucket, &key)?)));

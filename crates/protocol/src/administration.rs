@@ -9,22 +9,25 @@ use crate::{
 };
 
 /// The controller's requests about nodes and shards. Each is idempotent.
+/// Below cluster version 6, each [`PlacementResponse::ChangeCount`] is at least this, and expires with its leader's term.
+pub const MIN_UNSTORED_CHANGE_COUNT: u64 = 1 << 63;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "`ControlRequest` boxes it")]
 pub enum PlacementRequest {
     /// Returns `Status`, as it would be after `change`. Changes nothing.
     GetStatus { change: Option<ClusterChange> },
-    /// Returns `Status`. A delayed copy can undo a later change, so it is only for clusters and proxies below version 6.
+    /// Returns `Status`. A delayed copy can undo a later change, so it is only for nodes and proxies below version 6.
     ChangeCluster(ClusterChange),
     /// Returns `Split`. The caller repeats it until the split is complete.
     SplitShard { bucket: String, key: String },
     /// Returns `Directives`.
     Report(LoadReport),
-    /// Returns `ChangeCount`. Requires [`crate::VERSION_6`].
+    /// Returns `ChangeCount`. Requires nodes that support [`crate::VERSION_6`].
     GetChangeCount,
     /// If `change_count` is current, increments it, applies `change` and returns `Status`. Otherwise it has no effect,
     /// and returns `Status` if a copy with the same random `token` has used `change_count`, `ChangeCount` if another
-    /// request has, or else `ChangeExpired`. Requires [`crate::VERSION_6`].
+    /// request has, or else `ChangeExpired`. Requires nodes that support [`crate::VERSION_6`].
     ChangeClusterOnce { change_count: u64, token: u64, change: ClusterChange },
     /// Returns `Decommissions`. The suspended links of `node_id` need `arbiter_ids`, to confirm or to revoke. A node repeats
     /// it every second while it has such links, or while a decommission is pending. Requires [`crate::VERSION_6`].

@@ -41,6 +41,8 @@ pub struct Controller {
     pub engine: Arc<dyn Engine>,
     pub effects: MachineEffects,
     pub now: Now,
+    /// The cluster version of the leader's node.
+    pub node_version: u32,
 }
 
 impl Controller {
@@ -51,6 +53,7 @@ impl Controller {
             engine: Arc::new(MemoryEngine::default()),
             effects: MachineEffects::default(),
             now: Now::default(),
+            node_version: zonemeta_protocol::WIRE_VERSION,
         }
     }
 
@@ -62,7 +65,7 @@ impl Controller {
             now: self.now,
             median_clock: MedianClock { earliest_ms: self.now.wall_ms, latest_ms: self.now.wall_ms },
             disk_fullness: Default::default(),
-            cluster_version: zonemeta_protocol::WIRE_VERSION,
+            cluster_version: self.node_version,
             controller_era: 0,
             granted_bytes: usize::MAX,
             written_bytes: 0,

@@ -79,6 +79,7 @@ impl Service {
                 state,
             )?;
             machine.limit_catalog_memory(node.settings.catalog_bytes);
+            machine.set_term(term);
             Box::new(machine)
         } else {
             let settings = ObjectSettings {
