@@ -20,7 +20,8 @@ passed `--accept-data-loss`, which is what `admin waive` asks for. Other nodes k
 
 ## Other places
 
-A move or a rebuild to a node whose link waits for an arbiter has the same wait, without a lost quorum. This change does not cover it.
+A move or a rebuild to a node whose link waits for an arbiter has the same wait, without a lost quorum. The wait
+remains, but [`status` now names the arbiter](necessary-waits.md#waits-that-status-did-not-name) (`name_arbiter_for_which_the_target_of_a_move_waits`).
 
 ## Cost
 

@@ -6,7 +6,7 @@
 
 **Fix.** The client also takes unknown nodes from a page of the same version, and the controller's voters from any page.
 
-**Elsewhere.** Neither merge took changed addresses. A node now takes them from a newer registry, and a client if the old address is unreachable. That part has no test.
+**Elsewhere.** Neither merge took changed addresses. A node now takes them from a newer registry, and a client if the old address is unreachable. The tests are `take_changed_address_only_from_newer_registry` and `take_changed_address_from_page_of_same_version_only_if_old_one_is_unreachable`.
 
 **Cost.** None.
 

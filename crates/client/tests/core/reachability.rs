@@ -69,6 +69,26 @@ fn adopt_voters_of_controller_from_page_that_is_not_newer() {
 }
 
 #[test]
+fn take_changed_address_from_page_of_same_version_only_if_old_one_is_unreachable() {
+    for (is_disconnected, expected_address) in [(false, "node-1:1"), (true, "moved:1")] {
+        let (mut harness, mut map) = (Harness::new(), build_map());
+        map.nodes[0].address = "moved:1".into();
+        if is_disconnected {
+            harness.disconnect_node(1);
+        }
+        harness.core.merge_map(harness.get_now(), map);
+        harness.drain_effects();
+        harness.disconnect_node(1);
+        let ping = Operation::CallNode { node_id: NodeId(1), body: Box::new(RequestBody::Ping) };
+        harness.core.submit(harness.get_now(), ping, Options::default());
+        match harness.core.poll_effect() {
+            Some(Effect::Connect { address, .. }) => assert_eq!(address, expected_address),
+            effect => panic!("effect is {effect:?}; expected a dial"),
+        }
+    }
+}
+
+#[test]
 fn look_up_bucket_while_zone_hangs_after_all_nodes_have_restarted() {
     let mut map = build_large_map(30);
     map.nodes.iter_mut().for_each(|node| node.zone = format!("zone-{}", (node.id.0 - 1) / 10));

@@ -47,6 +47,20 @@ fn build_map_with_node(cluster: &Cluster, node_id: NodeId) -> ClusterMap {
     map
 }
 
+/// Node 9 is not in the node's configuration, whose addresses override those of any registry.
+#[test]
+fn take_changed_address_only_from_newer_registry() {
+    let (mut cluster, _) = Cluster::start();
+    let mut registry = build_map_with_node(&cluster, NodeId(9));
+    exchange_registry(&mut cluster, registry.clone()).unwrap();
+    registry.nodes[3].address = "moved:1".into();
+    for (version, expected_address) in [(registry.version - 1, "node:1"), (registry.version + 1, "moved:1")] {
+        exchange_registry(&mut cluster, ClusterMap { version, ..registry.clone() }).unwrap();
+        let map = cluster[NODE].get_node().unwrap().map.get_map();
+        assert_eq!(map.find_node(NodeId(9)).unwrap().address, expected_address, "version is {version}");
+    }
+}
+
 #[test]
 fn keep_and_use_stored_registry_that_a_start_could_not_read() {
     let (mut cluster, _) = Cluster::start();
