@@ -9,8 +9,8 @@ use std::time::Duration;
 use tokio::task::JoinHandle;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 use zonemeta_protocol::{
-    ClusterId, Error, ErrorCode, Hello, MonotonicTime, NodeId, Rejection, Request, RequestBody, Response,
-    VERSION_6,
+    ClusterId, ControlRequest, Error, ErrorCode, Hello, MonotonicTime, NodeId, Rejection, Request,
+    RequestBody, Response, ShardRequest, VERSION_6,
 };
 use zonemeta_transport::{
     DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, demote_address, dial_frame_socket,
@@ -87,14 +87,19 @@ pub(crate) struct Connection {
 
 /// Whether `body` is sent at any cluster version, although a node of 0.2.0 would close the connection.
 fn requires_version_6(body: &RequestBody) -> bool {
-    matches!(
-        body,
+    let is_damage_report = |request: &ShardRequest| {
+        matches!(request, ShardRequest::Control(ControlRequest::ReportDamage { .. }))
+    };
+    match body {
         RequestBody::GetOutageId { .. }
-            | RequestBody::WaiveOutage { .. }
-            | RequestBody::GetClusterVersion
-            | RequestBody::RecoverReplicaWithDeletions(..)
-            | RequestBody::AnnounceNodes(_)
-    )
+        | RequestBody::WaiveOutage { .. }
+        | RequestBody::GetClusterVersion
+        | RequestBody::RecoverReplicaWithDeletions(..)
+        | RequestBody::AnnounceNodes(_) => true,
+        RequestBody::Shard(_, request) => is_damage_report(request),
+        RequestBody::Relay(_, request) => is_damage_report(request),
+        _ => false,
+    }
 }
 
 /// Whether `body` inspects or changes the node that receives it. No reply names its sender.

@@ -161,6 +161,8 @@ fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
             })
         }
         RequestBody::Shard(_, ShardRequest::Get { .. }) => Reply::Record(None),
+        RequestBody::Shard(_, ShardRequest::Control(ControlRequest::ReportDamage { .. }))
+        | RequestBody::Relay(ShardId::CONTROLLER, _) => Reply::Control(Box::new(ControlResponse::Done)),
         body => panic!("unexpected {body:?}"),
     }
 }
@@ -251,6 +253,22 @@ async fn send_unconditional_waiver_only_to_node_of_version_5() {
         };
         zonemeta_client::recovery::send_waiver(&call_node, receiver_id, node_id).await.unwrap();
         assert_eq!(last_body.take(), Some(expected_body));
+    }
+}
+
+#[tokio::test]
+async fn send_damage_report_to_no_node_of_version_5() {
+    let report = ControlRequest::ReportDamage { node_id: NodeId(2), shard_ids: vec![ShardId(1)] };
+    let body =
+        Box::new(RequestBody::Relay(ShardId::CONTROLLER, ShardRequest::Control(report.clone()).into()));
+    let operations = [report.into(), Operation::CallNode { node_id: NodeId(1), body }];
+    for (behavior, expected_code) in
+        [(Behavior::Serve, None), (Behavior::ServeVersion5, Some(ErrorCode::InvalidArgument))]
+    {
+        let client = Client::new(start_nodes(&[behavior]).await).unwrap();
+        for operation in operations.clone() {
+            assert_eq!(client.execute(operation, OPTIONS).await.err().map(|error| error.code), expected_code);
+        }
     }
 }
 

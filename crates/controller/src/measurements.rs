@@ -158,6 +158,14 @@ impl Measurements {
         self.damage_reported_at.extend(known_ids.map(|&id| (id, now)));
     }
 
+    fn is_shard_damaged(&self, now: MonotonicTime, shard_id: ShardId) -> bool {
+        self.damage_reported_at.get(&shard_id).is_some_and(|&time| now - time < REPORT_TIMEOUT)
+    }
+
+    pub fn iter_damaged_shards(&self, now: MonotonicTime) -> impl Iterator<Item = ShardId> {
+        self.damage_reported_at.keys().copied().filter(move |&id| self.is_shard_damaged(now, id))
+    }
+
     /// Whether a node that has failed by now can still count as live after [`REPORT_TIMEOUT`].
     pub fn has_delayed_reports(&self, now: MonotonicTime) -> bool {
         now < self.delayed_until
@@ -265,7 +273,7 @@ impl Measurements {
     ) -> impl Iterator<Item = (ShardId, NodeId, Option<ShardLoad>)> {
         let recent = self.shards.iter().filter(move |(_, shard)| now - shard.reported_at < REPORT_TIMEOUT);
         recent.map(move |(&id, shard)| {
-            let is_intact = self.damage_reported_at.get(&id).is_none_or(|&time| now - time >= REPORT_TIMEOUT);
+            let is_intact = !self.is_shard_damaged(now, id);
             let mut load = shard.load.map(SmoothedLoad::to_load);
             load.iter_mut().for_each(|load| load.are_voters_caught_up &= is_intact);
             (id, shard.leader, load)

@@ -286,6 +286,7 @@ impl ControlMachine {
         let input = PlannerInput {
             nodes: map.nodes.iter().map(|node| get_state(node.id)).collect(),
             loads: Default::default(),
+            damaged_shard_ids: self.measurements.iter_damaged_shards(now).collect(),
             is_warming_up: self.measurements.is_warming_up(now) || self.planning.load_trend.is_changing(now),
             settings: build_planner_settings(self.settings),
             map,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use zonemeta_protocol::{ClusterMap, NodeId, NodeMode, ShardId, ShardLoad};
 
 #[derive(Clone, Debug)]
@@ -13,6 +13,8 @@ pub struct PlannerInput {
     pub nodes: FxHashMap<NodeId, NodeState>,
     /// Smoothed measurements. A shard must have no entry until it has been measured over its current range.
     pub loads: FxHashMap<ShardId, ShardLoad>,
+    /// The shards of which a voter that is not drained reports damaged rows.
+    pub damaged_shard_ids: FxHashSet<ShardId>,
     /// True while the rates rest on too few samples to rebalance by, as after a controller failover.
     pub is_warming_up: bool,
     pub settings: PlannerSettings,

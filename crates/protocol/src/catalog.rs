@@ -186,7 +186,8 @@ pub enum ControlRequest {
     /// it has had none since its recovery. Since version 6.
     ReportReconciliation { descriptor: Box<crate::ShardDescriptor>, catalog_era: Option<u64> },
     /// Returns `Done`. The node's voters of `shard_ids` have damaged rows that another voter may have. A worker repeats
-    /// it every second until they are repaired. Requires [`crate::VERSION_6`].
+    /// it every second until they are repaired. Before [`crate::VERSION_6`], no node relays it, and a client sends it
+    /// only to a node that supports that version.
     ReportDamage { node_id: crate::NodeId, shard_ids: Vec<crate::ShardId> },
     /// Returns `Done`. The node has memory for `max_name_count` bucket names. It repeats this with each measurement
     /// while its catalog has half as many. Requires [`crate::VERSION_6`].

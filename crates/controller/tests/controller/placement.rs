@@ -495,6 +495,45 @@ fn block_drain_only_while_another_voter_reports_damage() {
     }
 }
 
+/// Standbys have no rows, so with one voter down and one damaged, the drained node has the only intact live copy.
+#[test]
+fn block_drain_despite_standbys_while_another_voter_reports_damage() {
+    let (mut controller, map) = (Controller::new(6), build_map(6));
+    let shard = &map.shards[0];
+    let [drained_id, other_id, down_id] = shard.nodes[..].try_into().unwrap();
+    let standby_nodes = Some([drained_id, other_id].map(|id: NodeId| NodeId((id.0 + 2) % 6 + 1)));
+    let load = Some(ShardLoad { standby_nodes, ..ShardLoad::default() });
+    let shards = Vec::from_iter(map.iter_groups().map(|shard| (shard.clone(), load)));
+    drain_node(&mut controller, drained_id);
+    for (damaged_id, down_ids, is_blocked) in [
+        (None, &[down_id][..], false),
+        (Some(other_id), &[down_id], true),
+        (Some(drained_id), &[down_id], false),
+        (Some(other_id), &[down_id, drained_id], false),
+    ] {
+        for _ in 0..5 {
+            controller.run_ticks(1);
+            for node_id in (1..=6).filter(|&id| !down_ids.contains(&NodeId(id))) {
+                controller.send_report(node_id, 2, &[]);
+            }
+            let report = LoadReport { node_id: other_id, shards: shards.clone(), ..LoadReport::default() };
+            controller.execute_placement(PlacementRequest::Report(report)).unwrap();
+            if let Some(node_id) = damaged_id {
+                let request = ControlRequest::ReportDamage { node_id, shard_ids: vec![shard.id] };
+                controller.execute_request(request).unwrap();
+            }
+        }
+        let status = controller.fetch_status(PlacementRequest::GetStatus { change: None });
+        let blocked_count: usize = status.blockers.iter().map(|blocker| blocker.shard_count).sum();
+        assert_eq!(
+            blocked_count,
+            usize::from(is_blocked),
+            "damaged_id is {damaged_id:?}: {:?}",
+            status.blockers
+        );
+    }
+}
+
 #[test]
 fn count_no_load_for_the_controller_itself() {
     let (mut controller, map) = (Controller::new(3), build_map(3));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use zonemeta_protocol::{
     ClusterMap, ControlRequest, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeId,
     NodeReport, Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest,
-    Traffic, VERSION_6, WIRE_VERSION,
+    Traffic, WIRE_VERSION,
 };
 use zonemeta_storage::StorageResult;
 
@@ -117,7 +117,7 @@ impl Worker {
     /// Names the voters that need a peer's rows, so that no drain of that peer completes. Call while there is damage.
     pub(super) fn report_damage(&mut self) {
         let now = self.context.now.monotonic;
-        if now < self.control.damage_report_at || self.context.cluster_version < VERSION_6 {
+        if now < self.control.damage_report_at {
             return;
         }
         let damaged_shards = self

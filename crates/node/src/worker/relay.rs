@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
-    MAX_DELAYED_BYTES, MonotonicTime, NodeId, Rejection, Reply, Request, RequestBody, ShardId, ShardRequest,
-    VERSION_6,
+    ControlRequest, MAX_DELAYED_BYTES, MonotonicTime, NodeId, Rejection, Reply, Request, RequestBody,
+    ShardId, ShardRequest, VERSION_6,
 };
 use zonemeta_replication::LeaderHint;
 use zonemeta_storage::StorageResult;
@@ -198,6 +198,15 @@ impl Worker {
     pub(super) fn relay_request(&mut self, target: RelayTarget, arrival: Arrival) {
         let now = self.context.now.monotonic;
         let Some(caller) = self.effect_buffer.admit_request(now, || 0.0, &arrival) else { return };
+        let version = self.context.cluster_version;
+        if version < VERSION_6
+            && matches!(arrival.request, ShardRequest::Control(ControlRequest::ReportDamage { .. }))
+        {
+            // `target` may run 0.2.0, which would close the connection. The worker repeats its report.
+            let message =
+                format!("cluster_version is {version}; expected {VERSION_6} to relay a damage report");
+            return self.effect_buffer.answer_caller(caller, Err(Rejection::InvalidArgument(message)));
+        }
         self.relay.last_sequence += 1;
         let id = RelayId {
             shard_id: arrival.flow.shard_id,

@@ -1,6 +1,8 @@
 //! A node that is about to stop hands over its leaders.
 
-use zonemeta_protocol::{ControlRequest, NodeId, Operation, VERSION_6};
+use zonemeta_protocol::{
+    ControlRequest, NodeId, Operation, Rejection, RequestBody, ShardId, ShardRequest, VERSION_6,
+};
 use zonemeta_replication::row_keys;
 
 use crate::harness::*;
@@ -76,7 +78,7 @@ fn finish_drain_when_all_nodes_drain() {
 }
 
 #[test]
-fn report_damaged_voter_until_its_repair_from_version_6() {
+fn report_damaged_voter_until_its_repair() {
     for version in [VERSION_6 - 1, VERSION_6] {
         let (mut cluster, [.., third]) =
             Cluster::start_with(0, |settings| settings.initial_cluster_version = version);
@@ -91,9 +93,25 @@ fn report_damaged_voter_until_its_repair_from_version_6() {
             cluster.run_for(2 * SECOND);
             cluster[third].operations.contains(&report)
         };
-        assert_eq!(is_reporting(&mut cluster), version == VERSION_6);
+        assert!(is_reporting(&mut cluster), "version is {version}");
         cluster.network.remove_rule(rule);
         assert!(!is_reporting(&mut cluster));
+    }
+}
+
+/// A leader of 0.2.0 could not decode the frame, and would close the connection between the two nodes.
+#[test]
+fn relay_damage_report_only_from_version_6() {
+    for version in [VERSION_6 - 1, VERSION_6] {
+        let (mut cluster, _) = Cluster::start_with(0, |settings| settings.initial_cluster_version = version);
+        let leader = cluster.find_leader(ShardId::CONTROLLER).unwrap();
+        let node_id = NODE_IDS.into_iter().find(|&node_id| node_id != leader).unwrap();
+        let request = ShardRequest::Control(ControlRequest::ReportDamage { node_id, shard_ids: vec![SHARD] });
+        let result = cluster.call_worker(node_id, RequestBody::Relay(ShardId::CONTROLLER, request.into()));
+        match version {
+            VERSION_6 => assert!(result.is_ok(), "result is {result:?}"),
+            _ => assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "result is {result:?}"),
+        }
     }
 }
 

@@ -46,7 +46,10 @@ pub fn find_blockers(input: &PlannerInput, node_ids: &[NodeId]) -> Vec<Blocker> 
                     (remaining_count < 2 || shard.load.is_some_and(|load| load.single_voter_time_s > 0))
                         .then_some(BlockerCause::NeededForQuorum)
                 }
-                NodeMode::Drained => find_drain_blocker(&cluster, shard, node),
+                NodeMode::Drained => {
+                    let is_damaged = input.damaged_shard_ids.contains(&shard.descriptor.id);
+                    find_drain_blocker(&cluster, shard, node, is_damaged)
+                }
                 NodeMode::Decommissioning => find_move_blocker(&cluster, &mut replicas, shard, node),
             };
             if let Some(cause) = cause {
@@ -82,8 +85,14 @@ fn is_quorum_lost(cluster: &Cluster, shard: &Shard) -> bool {
     !shard.has_quorum() && possible_count < if shard.has_standbys() { 1 } else { 2 }
 }
 
-/// A drained node is about to stop, so the other voters must form a quorum without it.
-fn find_drain_blocker(cluster: &Cluster, shard: &Shard, node: usize) -> Option<BlockerCause> {
+/// A drained node is about to stop, so the other voters must form a quorum without it. `is_damaged` tells whether one of
+/// them has damaged rows.
+fn find_drain_blocker(
+    cluster: &Cluster,
+    shard: &Shard,
+    node: usize,
+    is_damaged: bool,
+) -> Option<BlockerCause> {
     let mut others =
         shard.voters.into_iter().filter(|&voter| voter != node).map(|voter| &cluster.nodes[voter]);
     if is_quorum_lost(cluster, shard) {
@@ -95,7 +104,8 @@ fn find_drain_blocker(cluster: &Cluster, shard: &Shard, node: usize) -> Option<B
     } else if cluster.iter_standbys(shard).filter(|&standby| cluster.nodes[standby].is_available()).count()
         == 2
     {
-        None
+        // Standbys supply votes but no rows, so `node` may have the only intact live copy.
+        (is_damaged && !is_down(&cluster.nodes[node])).then_some(BlockerCause::NeededForQuorum)
     } else {
         // The leader does not report which voter is behind. If `node` is down, stopping it changes nothing.
         let may_be_behind =

@@ -24,6 +24,7 @@ pub fn balance_map(
             map: Arc::new(map.clone()),
             nodes: map.nodes.iter().map(|node| node.id).zip(core_speeds.iter().map(build_state)).collect(),
             loads: map.shards.iter().map(measure_load).collect(),
+            damaged_shard_ids: Default::default(),
             is_warming_up: false,
             settings: Default::default(),
         });

@@ -79,6 +79,7 @@ impl Model {
                 map: Arc::new(map),
                 nodes: nodes.iter().map(|node| (node.id, LIVE_NODE)).collect(),
                 loads: Default::default(),
+                damaged_shard_ids: Default::default(),
                 is_warming_up: false,
                 settings: PlannerSettings::default(),
             },
