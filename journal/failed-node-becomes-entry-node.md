@@ -24,3 +24,17 @@ Since that fix, other nodes' answers counted only while the entry node owed none
 **Cost.** At a surge's start, a timely answer of another node that reports no queue ends the use of an entry node that has not answered yet.
 
 **Test.** `leave_a_silent_entry_node_once_another_node_answers_without_a_queue`.
+
+## Two waits of 5 s in a row
+
+**Found by** a model-run audit, which asked whether that run's 14.6 s needed starved processors. More than 10 s is possible without them: on virtual time,
+with answers delayed by a varying 10 to 240 ms, 79 of 9,000 scripted zone failures took a client over 10 s, and the worst 13.2 s. This was not shown on real processes.
+
+**Cause.** The failed entry node received all calls for 5 s, so the zone's other nodes owed no answer. Its successor reported no queue, so calls went to
+their leaders again. While there is any entry node, those in the failed zone took another 5 s to become suspect.
+
+**Fix.** Once a node has become suspect since its zone's latest answer, that zone's other nodes have the ordinary timeouts. The worst of the same runs takes 8.5 s.
+
+**Cost.** Behind a long queue, one lost connection lets a client with immediate retries suspect that zone's nodes sooner, until the zone next answers.
+
+**Test.** `reach_all_shards_within_10_s_after_the_zone_of_the_entry_node_fails`.

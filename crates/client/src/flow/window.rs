@@ -181,13 +181,21 @@ impl Window {
         (spare_size > 0.0).then(|| earliest_time.max(now + Duration::from_secs_f64(delay_s)))
     }
 
-    /// See [`SilenceBackoff::get_escalation_time`].
-    pub fn get_escalation_time(&self, silent_since: MonotonicTime, is_suspect: bool) -> MonotonicTime {
+    /// See [`SilenceBackoff::get_escalation_time`]. `has_zone_failure` tells whether a node of the peer's zone has become
+    /// suspect since that zone's latest answer. The zone's other nodes then get no further [`MIN_ENTRY_NODE_SILENCE`].
+    pub fn get_escalation_time(
+        &self,
+        silent_since: MonotonicTime,
+        is_suspect: bool,
+        has_zone_failure: bool,
+    ) -> MonotonicTime {
         let min_silence = 8 * self.estimator.shared_delay;
         match self.entry_node {
             // Coalesced packets overtake each other, and suspicion would put the other connections into use.
-            Some(_) => silent_since + min_silence.max(MIN_ENTRY_NODE_SILENCE),
-            None => self.silence.get_escalation_time(silent_since, min_silence, is_suspect),
+            Some(_) if is_suspect || !has_zone_failure => {
+                silent_since + min_silence.max(MIN_ENTRY_NODE_SILENCE)
+            }
+            _ => self.silence.get_escalation_time(silent_since, min_silence, is_suspect),
         }
     }
 

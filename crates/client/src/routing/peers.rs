@@ -421,8 +421,12 @@ impl Peers {
                 Escalation::Suspect,
             ),
         };
-        let earliest_time =
-            core_context.window.get_escalation_time(silent_since, peer.suspect_since.is_some());
+        let has_zone_failure = self.zones[peer.zone_index].failure_count > 0;
+        let earliest_time = core_context.window.get_escalation_time(
+            silent_since,
+            peer.suspect_since.is_some(),
+            has_zone_failure,
+        );
         Some(((silent_since + timeout).max(earliest_time), escalation))
     }
 

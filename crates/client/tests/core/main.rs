@@ -3,6 +3,7 @@
 mod buckets;
 mod congestion;
 mod deletion;
+mod entry_node;
 mod failover;
 mod fleet;
 mod garbage;
