@@ -8,8 +8,24 @@
 
 **Not built.** Probes in the background: pinging on demand costs nothing while the current proxy serves.
 
-**Elsewhere.** A tester saw no write for 5 to 20 s under TCP resets. After a reset, all calls waited behind one write, and later hops waited for tokens. Now all are repeated once the new connection answers. That is shown in a scripted test only; the run with real resets was not repeated.
+**Elsewhere.** A tester saw no write for 5 to 20 s under TCP resets. After a reset, all calls waited behind one write, and later hops waited for tokens. Now all are repeated once the new connection answers. A [later run](#real-resets) used real resets.
 
 **Cost.** If every proxy is unready, a call waits for its timeout, where an empty budget used to fail it early.
 
 **Tests.** `return_to_restarted_proxy_when_other_one_refuses` and `repeat_all_calls_after_each_connection_reset`. Both fail without the fix.
+
+## Real resets
+
+One Rust client with 32 callers put keys with `if_absent` for 40 s, on three nodes and a busy machine. The kernel reset its connections, through an nftables
+`reject with tcp reset` on a random share of the packets, or through `ss -K`. The table has the longest time without an acknowledged put, in one run each.
+
+| Endpoints and resets | Client before the fix | With it |
+|---|--:|--:|
+| One proxy, all connections every 0.1 s | 0.06 s | 0.07 s |
+| One proxy, 2% of packets | 0.10 s | 0.14 s |
+| Two proxies, 10% | 0.82 s | 0.19 s |
+| Two proxies, 25% | 4.1 s, and 31 `outcome_unknown` | 3.8 s |
+| The nodes, all connections to them every 0.5 s | 0.05 s | 0.04 s |
+| The nodes, 2% of all TCP packets to them | 1.2 s | 0.91 s |
+
+No other put failed, and each acknowledged one was read back with its version. The tester's script was not found, and this one does not reproduce its 5 to 20 s with the earlier client either.
