@@ -10,6 +10,8 @@ use crate::tasks::garbage::validate_garbage_listing;
 /// The state of an operation, its call and its copy.
 const OPERATION_OVERHEAD_BYTES: usize = 1024;
 const LIST_ENTRY_BYTES: usize = 128;
+/// A frame's limit, less room for a request's header and a position. A receiver closes the connection on a larger frame.
+pub(crate) const MAX_REQUEST_CONTENT_BYTES: usize = limits::MAX_REQUEST_BYTES - (4 << 10);
 
 pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Result<(), Error> {
     validate_range("max_attempts", options.max_attempts, 1, u32::MAX)?;
@@ -21,8 +23,12 @@ pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Re
         }
         Operation::DeleteBucket { bucket }
         | Operation::GetBucket { bucket }
-        | Operation::AcknowledgeGarbage { bucket, .. }
         | Operation::ResumeBucketDeletion { bucket, .. } => validate_bucket_name(bucket),
+        Operation::AcknowledgeGarbage { bucket, garbage_ids } => {
+            validate_bucket_name(bucket)?;
+            validate_range("garbage_ids count", garbage_ids.len(), 0, limits::MAX_BATCH_ITEMS)?;
+            validate_request_size(codec::encode(garbage_ids).len())
+        }
         Operation::PurgeBucket { bucket, deleted } => {
             validate_bucket_name(bucket)?;
             validate_range("stripe_count", deleted.layout.stripe_count, 1, limits::MAX_STRIPE_COUNT)
@@ -54,13 +60,19 @@ pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Re
         Operation::ListVersions(request) => validate_bucket_listing(&request.listing),
         Operation::ListUploads(request) => validate_bucket_listing(&request.listing),
         Operation::ListGarbage(request) => validate_garbage_listing(request),
-        Operation::ListBuckets
-        | Operation::Ping
-        | Operation::GetStatus
-        | Operation::VerifyShard { .. }
-        | Operation::CallNode { .. } => Ok(()),
-        Operation::CallShard { request, .. } => request.get_position().map_or(Ok(()), validate_position),
+        Operation::ListBuckets | Operation::Ping | Operation::GetStatus | Operation::VerifyShard { .. } => {
+            Ok(())
+        }
+        Operation::CallNode { body, .. } => validate_request_size(codec::encode(body).len()),
+        Operation::CallShard { request, .. } => {
+            validate_request_size(codec::encode(request).len())?;
+            request.get_position().map_or(Ok(()), validate_position)
+        }
     }
+}
+
+fn validate_request_size(size_bytes: usize) -> Result<(), Error> {
+    validate_range("encoded request size in bytes", size_bytes, 0, MAX_REQUEST_CONTENT_BYTES)
 }
 
 /// Estimates the memory that `operation` occupies while it runs.

@@ -7,13 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use zonemeta_protocol::limits::{
-    MAX_BATCH_ITEMS, MAX_FILTERED_LOCATION_COUNT, MAX_PAGE_ENTRIES, validate_bucket_name, validate_key,
-    validate_range,
+    MAX_FILTERED_LOCATION_COUNT, MAX_PAGE_ENTRIES, validate_bucket_name, validate_key, validate_range,
 };
 use zonemeta_protocol::{
     BucketId, BucketLayout, CatalogEntry, Error, ErrorCode, GarbageEntry, GarbagePage, KeyQuery, ListEntry,
-    ListGarbage, ListObjects, Location, Output, Position, Reply, ScanKind, ShardRequest, Uuid, decode_key,
-    estimate_location_bytes,
+    ListGarbage, ListObjects, Location, Output, Position, Reply, ScanKind, ShardRequest, Uuid, codec,
+    decode_key, estimate_location_bytes,
 };
 
 use super::context::Context;
@@ -25,6 +24,7 @@ use crate::keys::Source;
 use crate::listing::token::{decode_checked, describe_invalid_token, encode_checked, encode_token};
 use crate::listing::{ListingMerge, MAX_PAGE_CONTENT_BYTES};
 use crate::routing::call::{CallRequest, Failure};
+use crate::validation::MAX_REQUEST_CONTENT_BYTES;
 
 /// Shortens the pages of a name with many deleted buckets.
 const MAX_FILTER_CALL_COUNT: u32 = 4000;
@@ -303,7 +303,9 @@ impl ListGarbageTask {
             *unanswered_count += 1;
             return context.start_call(ACKNOWLEDGEMENT_TAG, CallRequest::Positioned(request));
         }
-        if entry.locations.len() > MAX_FILTERED_LOCATION_COUNT && entry.layout_index + 1 < self.layouts.len()
+        if entry.layout_index + 1 < self.layouts.len()
+            && (entry.locations.len() > MAX_FILTERED_LOCATION_COUNT
+                || codec::encode(&entry.locations).len() > MAX_REQUEST_CONTENT_BYTES)
         {
             // The entry waits until fewer references divide it.
             return entry.locations.clear();
@@ -389,7 +391,6 @@ impl AcknowledgeTask {
     }
 
     fn decode_requests(&self) -> Result<Vec<ShardRequest>, Error> {
-        validate_range("garbage_ids count", self.garbage_ids.len(), 0, MAX_BATCH_ITEMS)?;
         let requests = self.garbage_ids.iter().enumerate().map(|(index, garbage_id)| {
             decode_garbage_id(&self.bucket, garbage_id).ok_or_else(|| {
                 let excerpt: String = garbage_id.chars().take(60).collect();

@@ -12,6 +12,7 @@ mod map;
 mod outcomes;
 mod proxies;
 mod reachability;
+mod request_sizes;
 mod retries;
 mod shared_calls;
 mod status;
