@@ -19,6 +19,9 @@ use crate::{BLOCK_BYTES, DiskSpace, File, FileReader, FileSystem};
 const CHECKED_READ_COUNT: u32 = 1024;
 /// Under a lower `RLIMIT_NOFILE`, a second descriptor for each table could leave none for a new table.
 const MIN_DIRECT_DESCRIPTOR_LIMIT: u64 = 16_384;
+/// No reader of [`FileSystem::open_reader`] keeps one of this last fraction of the descriptors. The kernel assigns the
+/// lowest free one, so that needs no count.
+const RESERVED_DESCRIPTOR_DIVISOR: u64 = 2;
 
 /// Writes of whole aligned blocks use `O_DIRECT` where the file system supports it. The log then evicts
 /// nothing from the page cache, and leaves no clean page that a failed sync did not store (journal/log.md).
@@ -38,6 +41,10 @@ fn classify_read_error<T>(result: io::Result<T>, action: &str, path: &Path) -> i
         _ => error,
     });
     add_path(result, action, path)
+}
+
+fn read_descriptor_limit() -> u64 {
+    rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 fn get_parent(path: &Path) -> &Path {
@@ -86,7 +93,12 @@ impl FileSystem for OsFileSystem {
     }
 
     fn open_reader(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
-        Ok(Box::new(OsReader::open(path)?))
+        let reader = OsReader::open(path)?;
+        Ok(if reader.may_keep_descriptor() {
+            Box::new(reader)
+        } else {
+            Box::new(ReopeningReader { length: reader.get_length()?, path: reader.path })
+        })
     }
 
     fn open_direct_reader(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
@@ -259,9 +271,14 @@ impl FileReader for OsReader {
 
     fn open_direct_descriptor(&self) -> Option<BorrowedFd<'_>> {
         let open_file = || {
-            let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-            limit.is_none_or(|limit| limit >= MIN_DIRECT_DESCRIPTOR_LIMIT).then_some(())?;
-            Some(OsReader::open(&self.path).ok().filter(OsReader::try_enable_direct)?.file.into())
+            (read_descriptor_limit() >= MIN_DIRECT_DESCRIPTOR_LIMIT).then_some(())?;
+            Some(
+                OsReader::open(&self.path)
+                    .ok()
+                    .filter(|reader| reader.may_keep_descriptor() && reader.try_enable_direct())?
+                    .file
+                    .into(),
+            )
         };
         self.direct_file.get_or_init(open_file).as_ref().map(OwnedFd::as_fd)
     }
@@ -270,6 +287,28 @@ impl FileReader for OsReader {
         if let Some(length) = NonZeroU64::new(length as u64) {
             _ = rustix::fs::fadvise(&self.file, offset, Some(length), Advice::WillNeed);
         }
+    }
+}
+
+/// A reader that has a descriptor only during a read. After the file's removal, reads fail with
+/// [`io::ErrorKind::NotFound`].
+struct ReopeningReader {
+    path: Box<Path>,
+    length: u64,
+}
+
+impl FileReader for ReopeningReader {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.length)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        OsReader::open(&self.path)?.read_at(offset, buffer)
+    }
+
+    /// Opening a file can wait for the disk.
+    fn try_read_at(&self, _offset: u64, _buffer: &mut [u8]) -> bool {
+        false
     }
 }
 
@@ -318,6 +357,11 @@ impl OsReader {
         _ = rustix::fs::fcntl_setfl(&file, OFlags::NOATIME);
         _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
         Ok(OsReader { direct_file: OnceLock::new(), file, path: path.into() })
+    }
+
+    fn may_keep_descriptor(&self) -> bool {
+        let limit = read_descriptor_limit();
+        (self.file.as_raw_fd() as u64) < limit - limit / RESERVED_DESCRIPTOR_DIVISOR
     }
 
     fn try_enable_direct(&self) -> bool {
