@@ -8,7 +8,7 @@
 
 **Rejected.** Letting the operation keep its permits: the bucket would stay blocked for up to 600 s.
 
-**Still true.** The native interface of a proxy has no limit per bucket for callers that stay connected.
+**Elsewhere.** Callers that stay connected are in [bucket-fills-proxy-client.md](bucket-fills-proxy-client.md).
 
 **Cost.** A node that serves HTTP opens a few more connections.
 

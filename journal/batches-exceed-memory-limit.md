@@ -29,5 +29,5 @@ budget. The purge cost 28% of the completed batches, in one run at each limit on
 
 - The budgets of workers are in [outage-exceeds-memory-limit.md](outage-exceeds-memory-limit.md).
 - The 64 MiB of each thread's client are unchanged. On a node, large calls pass the budget of calls first.
-- The limits on connections and on small requests are still constants, and were not measured.
+- The limits on connections and on small requests are in [small-requests-exceed-memory-limit.md](small-requests-exceed-memory-limit.md).
 - Batches of writes are in [single-batches-exceed-memory-limit.md](single-batches-exceed-memory-limit.md).

@@ -25,4 +25,4 @@ batches of puts. With the immediate purge, that case peaks at 688 MiB. The thres
 **Cost.** A node with less than 128 MiB per core uses fewer cores. Below the threshold it has more page faults.
 
 **Test.** `limit_worker_count_by_memory_mib`. The tests in `memory_limit.rs` run real nodes with `worker_count = 8` and
-128 MiB. No test measures memory during a rebuild.
+128 MiB. `stay_within_memory_limit_through_an_outage_and_a_rebuild` peaked at 80 MiB, and at 189 MiB with both changes undone.

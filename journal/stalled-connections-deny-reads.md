@@ -33,7 +33,7 @@ a caller can exceed its share. The excess does not count toward the node's total
 **Cost.** A single caller gets less: at `memory_mib = 128`, 4 MiB of large bodies at a time instead of 8.
 
 **What remains.** Two callers together can fill a budget until their connections are closed, and callers with one address and role cannot be told apart. A rule like that for connections
-would admit a response of 16 MiB for each further caller. A proxy's native interface limits unread responses only per connection.
+would admit a response of 16 MiB for each further caller. A proxy's native interface has [its own budget](unread-responses-end-proxy.md).
 
 **Tests.** `admit_large_reads_while_another_client_keeps_opening_stalled_connections` was an expected failure with one anonymous caller. It now gives the reader another address, and requires all
 of its reads instead of half. Also `admit_large_reads_while_another_client_exceeds_the_budget_with_writes` and `admit_other_callers_while_one_holds_all_the_bodies_that_it_can`.

@@ -8,6 +8,7 @@ use zonemeta_protocol::{
     CatalogEntry, ClusterMap, Error, ErrorCode, MonotonicTime, Now, Operation, Output, Reply, Response,
 };
 
+use crate::bucket_shares::BucketShares;
 use crate::buckets::Buckets;
 use crate::effects::{ConnectionId, Disconnect, Effect, OperationId, Timer};
 use crate::errors::build_retry_later;
@@ -26,6 +27,8 @@ struct RunningOperation {
     task: Task,
     progress: Progress,
     size_bytes: usize,
+    /// Set if `size_bytes` counts toward one of the [`BucketShares`].
+    share_index: Option<u8>,
 }
 
 /// The client's routing, retry and listing logic, without I/O, clocks or unseeded randomness.
@@ -40,6 +43,7 @@ pub struct ClientCore {
     map_waiters: Vec<OperationKey>,
     outstanding_bytes: usize,
     max_outstanding_bytes: usize,
+    bucket_shares: Option<BucketShares>,
 }
 
 impl ClientCore {
@@ -52,6 +56,7 @@ impl ClientCore {
             map_waiters: Vec::new(),
             outstanding_bytes: 0,
             max_outstanding_bytes: settings.max_outstanding_bytes,
+            bucket_shares: settings.has_bucket_shares.then(BucketShares::new),
         }
     }
 
@@ -72,14 +77,14 @@ impl ClientCore {
         self.router.record_attempt_timeout(options.attempt_timeout);
         let validation = validate_operation(&operation, &options);
         let size_bytes = estimate_size_bytes(&operation);
+        let (share_index, has_room) = self.charge_operation(&operation, size_bytes);
         let mut task = Task::new(operation, &mut self.router);
         if is_forwarded && let Task::Object(task) = &mut task {
             task.keep_record_packed();
         }
         let progress = Progress::new(options, now.monotonic);
-        let key = self.operations.insert(RunningOperation { task, progress, size_bytes });
-        self.outstanding_bytes += size_bytes;
-        match validation.and_then(|()| self.admit_operation(key)) {
+        let key = self.operations.insert(RunningOperation { task, progress, size_bytes, share_index });
+        match validation.and_then(|()| self.admit_operation(key, has_room)) {
             Err(error) => self.finish_operation(key, Err(error)),
             Ok(()) if self.get_map().is_some() => self.deliver_event(key, Event::Start),
             Ok(()) => {
@@ -185,15 +190,29 @@ impl ClientCore {
         self.dispatch_results();
     }
 
+    /// Returns the operation's `share_index`, and whether the client and that share have room for it.
+    fn charge_operation(&mut self, operation: &Operation, size_bytes: usize) -> (Option<u8>, bool) {
+        self.outstanding_bytes += size_bytes;
+        match (self.max_outstanding_bytes.checked_sub(self.outstanding_bytes), &mut self.bucket_shares) {
+            (Some(free_bytes), Some(shares)) if free_bytes < self.outstanding_bytes => {
+                let index = BucketShares::compute_index(operation);
+                (Some(index), shares.add_bytes(index, size_bytes, free_bytes))
+            }
+            (free_bytes, _) => (None, free_bytes.is_some()),
+        }
+    }
+
     /// A single operation is always admitted, whatever its size.
-    fn admit_operation(&mut self, key: OperationKey) -> Result<(), Error> {
-        let is_full = self.outstanding_bytes > self.max_outstanding_bytes && self.operations.len() > 1;
+    fn admit_operation(&mut self, key: OperationKey, has_room: bool) -> Result<(), Error> {
+        let is_full = !has_room && self.operations.len() > 1;
         let progress = &mut self.operations[key].progress;
         if !is_full || progress.options.retry == RetryPolicy::Immediate {
             return Ok(());
         }
         progress.attempts.record_failure(false);
-        let message = format!("the client reached max_outstanding_bytes={}", self.max_outstanding_bytes);
+        let scope = if self.bucket_shares.is_some() { ", or this bucket's share of it" } else { "" };
+        let message =
+            format!("the client reached max_outstanding_bytes={}{scope}", self.max_outstanding_bytes);
         Err(build_retry_later(message, None))
     }
 
@@ -207,10 +226,15 @@ impl ClientCore {
     }
 
     fn finish_operation(&mut self, key: OperationKey, result: Result<Output, Error>) {
-        let Some(RunningOperation { mut progress, size_bytes, .. }) = self.operations.remove(key) else {
+        let Some(RunningOperation { mut progress, size_bytes, share_index, .. }) =
+            self.operations.remove(key)
+        else {
             return;
         };
         self.outstanding_bytes -= size_bytes;
+        if let Some((index, shares)) = share_index.zip(self.bucket_shares.as_mut()) {
+            shares.remove_bytes(index, size_bytes);
+        }
         progress.end_wait(&mut self.router);
         progress.cancel_calls(&mut self.router);
         let (operation, attempts) = (OperationId(key.data().as_ffi()), progress.attempts);

@@ -4,6 +4,7 @@
 //! protocol logic and performs no I/O, so the deterministic simulator runs the same code.
 
 mod batch;
+mod bucket_shares;
 mod buckets;
 mod client;
 mod client_core;

@@ -15,21 +15,26 @@ use crate::shared_budget::{CallerUsage, Reservation, SharedBudget};
 /// The smallest budget. One body of the maximum size does not exclude another.
 const MIN_BUDGET_BYTES: usize = 2 * MAX_REQUEST_BYTES;
 /// The start of each body needs no reservation, so stalled uploads cannot block ordinary requests.
-/// [`MAX_REQUEST_COUNT`] bounds the total.
+/// [`compute_max_request_count`] bounds the total.
 const UNRESERVED_BYTES: usize = 16 << 10;
-/// Twice the limit on connections, so only HTTP/2, with many requests per connection, can reach it.
-const MAX_REQUEST_COUNT: usize = 32 << 10;
+/// Allows one request per 30 KiB of the usable memory. A put without a reservation takes about 21 KiB.
+const SHARE_BYTES_PER_REQUEST: usize = 2 << 10;
 /// A rejected body is read and discarded up to this size, so that a sender that does not read until it has
 /// written everything gets the error response instead of a connection reset.
 const MAX_DISCARDED_BYTES: usize = 16 * MAX_REQUEST_BYTES;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Returns the limit on requests in progress, for the `share_bytes` of [`crate::initialize_budgets`].
+pub fn compute_max_request_count(share_bytes: usize) -> usize {
+    share_bytes / SHARE_BYTES_PER_REQUEST
+}
 
 #[derive(Debug)]
 pub(crate) struct BufferedBody<'a> {
     pub bytes: Vec<u8>,
     /// The body's share of the memory budget.
     pub reservation: Reservation<'a>,
-    /// One of [`MAX_REQUEST_COUNT`].
+    /// One of [`compute_max_request_count`].
     pub permit: Reservation<'a>,
 }
 
@@ -41,18 +46,20 @@ pub(crate) struct BodyReader {
 }
 
 impl BodyReader {
-    pub fn new(budget_bytes: usize) -> BodyReader {
-        let budget_bytes = budget_bytes.max(MIN_BUDGET_BYTES);
+    pub fn new(share_bytes: usize) -> BodyReader {
+        let budget_bytes = share_bytes.max(MIN_BUDGET_BYTES);
+        let max_request_count = compute_max_request_count(share_bytes);
         BodyReader {
             budget: SharedBudget::new(budget_bytes, MAX_REQUEST_BYTES, |caller| &caller.body_bytes),
-            request_permits: SharedBudget::new(MAX_REQUEST_COUNT, 0, |caller| &caller.request_count),
+            request_permits: SharedBudget::new(max_request_count, 0, |caller| &caller.request_count),
             timeout: READ_TIMEOUT,
         }
     }
 
-    /// Whether at most an eighth of [`MAX_REQUEST_COUNT`] remains. An unsent response keeps its request's permit.
+    /// Whether at most an eighth of the permits remains. An unsent response keeps its request's permit.
     pub fn are_permits_short(&self) -> bool {
-        self.request_permits.get_total() >= MAX_REQUEST_COUNT - MAX_REQUEST_COUNT / 8
+        let limit = self.request_permits.limit;
+        self.request_permits.get_total() >= limit - limit / 8
     }
 
     /// Bytes are reserved as they arrive, so declaring a large `Content-Length` reserves nothing.
@@ -177,6 +184,17 @@ mod tests {
             }
             assert_eq!(reader.are_permits_short(), size_bytes == 1);
             reader.read_body(&Arc::default(), build_body(MAX_REQUEST_BYTES)).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn limit_small_requests_by_the_memory_share() {
+        for (share_bytes, expected_count) in [(4 << 20, 2048), (MAX_RESERVED_BYTES, 32_768)] {
+            let (reader, mut bodies) = (BodyReader::new(share_bytes), Vec::new());
+            while let Ok(body) = reader.read_body(&Arc::default(), build_body(1)).await {
+                bodies.push(body);
+            }
+            assert_eq!(bodies.len(), expected_count, "share_bytes={share_bytes}");
         }
     }
 

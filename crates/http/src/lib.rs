@@ -27,6 +27,7 @@ use axum::{Router, middleware};
 use zonemeta_protocol::{Error, ErrorCode};
 
 use crate::body::BufferedBody;
+pub use crate::body::compute_max_request_count;
 use crate::budgets::get_budgets;
 pub use crate::budgets::{are_budgets_short, initialize_budgets};
 pub use crate::call::{Call, execute_call};

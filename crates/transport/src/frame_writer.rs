@@ -1,6 +1,7 @@
 //! A queue of encoded frames, bounded in bytes, and the task that writes it to a socket.
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -11,6 +12,40 @@ use zonemeta_protocol::codec;
 
 use crate::frame_buffer::RETAINED_BUFFER_BYTES;
 use crate::{FRAME_HEADER_BYTES, TransportError};
+
+/// The part of each queue that a [`QueueBudget`] does not count, so that short queues write to no shared cache line.
+const UNCOUNTED_BYTES: usize = 16 << 10;
+
+/// Bounds the unwritten bytes of several queues together.
+///
+/// From `limit_bytes` on, the capacity of each is 16 KiB, so that a queue whose consumer keeps up still takes a message
+/// of any size. From twice `limit_bytes` on, no queue takes a message above 16 KiB.
+pub struct QueueBudget {
+    limit_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl QueueBudget {
+    pub fn new(limit_bytes: usize) -> Arc<QueueBudget> {
+        Arc::new(QueueBudget { limit_bytes, used_bytes: AtomicUsize::new(0) })
+    }
+
+    /// Like [`create_frame_queue`], for a queue that counts toward this budget.
+    pub fn create_queue(self: &Arc<Self>, capacity_bytes: usize) -> (FrameSender, FrameWriter) {
+        let queue = Arc::new(Queue {
+            capacity_bytes,
+            budget: self.clone(),
+            state: Mutex::default(),
+            frames_queued: Notify::new(),
+            space_freed: Notify::new(),
+        });
+        (FrameSender(queue.clone()), FrameWriter(queue))
+    }
+
+    fn has_reached_limit(&self, limit_factor: usize) -> bool {
+        self.used_bytes.load(Ordering::Relaxed) / limit_factor >= self.limit_bytes
+    }
+}
 
 /// The message was not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,11 +61,14 @@ struct QueueState {
     buffer: Vec<u8>,
     /// Bytes that the writer has taken from `buffer` and not yet written.
     taken_bytes: usize,
+    /// This queue's part of [`QueueBudget::used_bytes`].
+    counted_bytes: usize,
     is_closed: bool,
 }
 
 struct Queue {
     capacity_bytes: usize,
+    budget: Arc<QueueBudget>,
     state: Mutex<QueueState>,
     frames_queued: Notify,
     space_freed: Notify,
@@ -38,13 +76,7 @@ struct Queue {
 
 /// Creates a queue that accepts a message while it holds less than `capacity_bytes`.
 pub fn create_frame_queue(capacity_bytes: usize) -> (FrameSender, FrameWriter) {
-    let queue = Arc::new(Queue {
-        capacity_bytes,
-        state: Mutex::default(),
-        frames_queued: Notify::new(),
-        space_freed: Notify::new(),
-    });
-    (FrameSender(queue.clone()), FrameWriter(queue))
+    QueueBudget::new(usize::MAX).create_queue(capacity_bytes)
 }
 
 /// Appends the header and the encoding of `message` to `buffer`.
@@ -68,19 +100,19 @@ impl FrameSender {
 
     /// Queues `message` and returns the size of its frame. Never blocks.
     pub fn send_message<T: Serialize + ?Sized>(&self, message: &T) -> Result<usize, SendError> {
-        self.append_frame(message, self.0.capacity_bytes)
+        self.append_frame(message, false)
     }
 
     /// Like [`FrameSender::send_message`], but ignores the capacity. The caller bounds these messages.
     pub fn force_message<T: Serialize + ?Sized>(&self, message: &T) -> Result<usize, SendError> {
-        self.append_frame(message, usize::MAX)
+        self.append_frame(message, true)
     }
 
     /// Waits until the queue is below its capacity.
     pub async fn wait_for_capacity(&self) -> Result<(), SendError> {
         loop {
             let space_freed = self.0.space_freed.notified();
-            let result = self.0.state.lock().unwrap().check_capacity(self.0.capacity_bytes);
+            let result = self.0.check_capacity(&self.0.state.lock().unwrap(), false);
             match result {
                 Err(SendError::Full) => space_freed.await,
                 result => return result,
@@ -88,16 +120,18 @@ impl FrameSender {
         }
     }
 
-    fn append_frame<T: Serialize + ?Sized>(
-        &self,
-        message: &T,
-        capacity_bytes: usize,
-    ) -> Result<usize, SendError> {
+    fn append_frame<T: Serialize + ?Sized>(&self, message: &T, is_forced: bool) -> Result<usize, SendError> {
         let mut state = self.0.state.lock().unwrap();
-        state.check_capacity(capacity_bytes)?;
+        self.0.check_capacity(&state, is_forced)?;
         let start = state.buffer.len();
         encode_frame(message, &mut state.buffer);
         let frame_bytes = state.buffer.len() - start;
+        if !is_forced && frame_bytes > UNCOUNTED_BYTES && self.0.budget.has_reached_limit(2) {
+            state.buffer.truncate(start);
+            state.buffer.shrink_to(UNCOUNTED_BYTES);
+            return Err(SendError::Full);
+        }
+        self.0.update_budget(&mut state);
         drop(state);
         if start == 0 {
             self.0.frames_queued.notify_one();
@@ -106,11 +140,23 @@ impl FrameSender {
     }
 }
 
-impl QueueState {
-    fn check_capacity(&self, capacity_bytes: usize) -> Result<(), SendError> {
-        if self.is_closed {
+impl Queue {
+    fn update_budget(&self, state: &mut QueueState) {
+        let counted_bytes = (state.buffer.len() + state.taken_bytes).saturating_sub(UNCOUNTED_BYTES);
+        let previous_bytes = std::mem::replace(&mut state.counted_bytes, counted_bytes);
+        if counted_bytes != previous_bytes {
+            // `fetch_add` wraps too, so this also subtracts.
+            self.budget.used_bytes.fetch_add(counted_bytes.wrapping_sub(previous_bytes), Ordering::Relaxed);
+        }
+    }
+
+    fn check_capacity(&self, state: &QueueState, is_forced: bool) -> Result<(), SendError> {
+        let size_bytes = state.buffer.len() + state.taken_bytes;
+        let is_full = size_bytes >= self.capacity_bytes
+            || size_bytes >= UNCOUNTED_BYTES && self.budget.has_reached_limit(1);
+        if state.is_closed {
             Err(SendError::Closed)
-        } else if self.buffer.len() + self.taken_bytes >= capacity_bytes {
+        } else if is_full && !is_forced {
             Err(SendError::Full)
         } else {
             Ok(())
@@ -158,7 +204,10 @@ impl FrameWriter {
     async fn write_buffer(&self, sink: &mut (impl AsyncWrite + Unpin), buffer: &[u8]) -> std::io::Result<()> {
         sink.write_all(buffer).await?;
         sink.flush().await?;
-        self.0.state.lock().unwrap().taken_bytes -= buffer.len();
+        let mut state = self.0.state.lock().unwrap();
+        state.taken_bytes -= buffer.len();
+        self.0.update_budget(&mut state);
+        drop(state);
         self.0.space_freed.notify_waiters();
         Ok(())
     }
@@ -166,7 +215,9 @@ impl FrameWriter {
 
 impl Drop for FrameWriter {
     fn drop(&mut self) {
-        *self.0.state.lock().unwrap() = QueueState { is_closed: true, ..QueueState::default() };
+        let closed_state = QueueState { is_closed: true, ..QueueState::default() };
+        let state = std::mem::replace(&mut *self.0.state.lock().unwrap(), closed_state);
+        self.0.budget.used_bytes.fetch_sub(state.counted_bytes, Ordering::Relaxed);
         self.0.space_freed.notify_waiters();
     }
 }

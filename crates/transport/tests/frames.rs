@@ -9,7 +9,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf, duplex};
 use zonemeta_transport::{
-    FrameReader, PreciseTimer, SendError, TransportError, create_frame_queue, read_monotonic_clock,
+    FrameReader, PreciseTimer, QueueBudget, SendError, TransportError, create_frame_queue,
+    read_monotonic_clock,
 };
 
 const MAX_FRAME_BYTES: usize = 1 << 20;
@@ -184,4 +185,33 @@ async fn sleep_to_the_new_deadline_after_a_cancelled_sleep() {
         tokio::time::timeout(Duration::from_secs(60), timer.sleep_until(deadline)).await.unwrap().unwrap();
         assert!(read_monotonic_clock() >= deadline);
     }
+}
+
+#[test]
+fn bound_the_unwritten_bytes_of_all_queues_of_a_budget() {
+    const LIMIT_BYTES: usize = 4 << 20;
+    let (budget, message) = (QueueBudget::new(LIMIT_BYTES), "x".repeat(128 << 10));
+    // The second iteration requires that closed queues have released their bytes.
+    for _ in 0..2 {
+        let queues = Vec::from_iter((0..100).map(|_| budget.create_queue(LIMIT_BYTES / 2)));
+        let message_counts = Vec::from_iter(
+            queues
+                .iter()
+                .map(|(sender, _)| std::iter::from_fn(|| sender.send_message(&message).ok()).count()),
+        );
+        assert_eq!([0, 1, 10, 99].map(|index| message_counts[index]), [16, 16, 1, 0]);
+        assert!(message_counts.iter().sum::<usize>() * message.len() < 5 * LIMIT_BYTES / 2);
+        queues[99].0.send_message("small").unwrap();
+        queues[99].0.force_message(&message).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn release_the_budget_of_written_frames() {
+    let ((sender, writer), message) = (QueueBudget::new(1).create_queue(usize::MAX), "x".repeat(128 << 10));
+    sender.send_message(&message).unwrap();
+    assert_eq!(sender.send_message(&message), Err(SendError::Full));
+    tokio::spawn(writer.write_frames(tokio::io::sink()));
+    sender.wait_for_capacity().await.unwrap();
+    sender.send_message(&message).unwrap();
 }

@@ -191,9 +191,75 @@ fn stay_within_memory_limit_under_deletes_of_the_largest_records() {
 }
 
 #[test]
-fn stay_within_memory_limit_under_outcome_lookups_in_a_missing_bucket() {
+fn stay_within_memory_limit_through_an_outage_and_a_rebuild() {
+    let mut cluster = start_cluster(MEMORY_MIB);
+    let client = cluster.connect_http(0);
+    let bucket = client.create_bucket();
+    let build_put = |_| {
+        let value = String::from_iter((0..128).map(|_| format!("{:032x}", rand::random::<u128>())));
+        json!({
+            "bucket": bucket, "key": value[..32], "size": 0, "checksum": "", "locations": [],
+            "metadata": { "name": value },
+        })
+    };
+    // 40 MB, which exceeds the entries that are retained for a follower.
+    let write_records = || {
+        for _ in 0..40 {
+            let batch = json!({ "requests": (0..250).map(build_put).collect::<Value>() });
+            wait_until(|| client.call_operation("batch_put_objects", batch.clone()).check_success());
+        }
+    };
+    cluster.kill_node(2);
+    write_records();
+    fs::remove_dir_all(&cluster.nodes[2].data_dir).unwrap();
+    cluster.restart_node(2);
+    write_records();
+    cluster.wait_until_replicated();
+    assert_memory_limit(&cluster, MEMORY_MIB);
+}
+
+fn raise_descriptor_limit() {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+}
+
+#[test]
+fn limit_http_connections_by_the_memory_limit() {
+    raise_descriptor_limit();
+    let cluster = start_cluster(MEMORY_MIB);
+    let open_connection = || {
+        let mut socket = TcpStream::connect(&cluster.nodes[0].http_address).unwrap();
+        socket.write_all(b"GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n").ok()?;
+        socket.read_exact(&mut [0]).ok().map(|()| socket)
+    };
+    let sockets = Vec::from_iter(std::iter::from_fn(open_connection).take(1000));
+    assert!(sockets.len() < 1000, "the node accepts {} connections", sockets.len());
+}
+
+#[test]
+#[should_panic(expected = "memory_mib is 128")]
+fn known_issue_exceed_memory_limit_with_incomplete_frames() {
+    const FRAME_BYTES: u32 = 4_000_000;
+    let cluster = start_cluster(MEMORY_MIB);
+    let send_incomplete_frame = |_| {
+        let mut socket = TcpStream::connect(&cluster.nodes[0].address).unwrap();
+        // The frame header, and the three versions with which the node's `Hello` starts.
+        let mut start = [0; 7];
+        socket.read_exact(&mut start).unwrap();
+        let hello = [&5u32.to_le_bytes(), &start[4..], &[0, 0]].concat();
+        let payload = vec![0; FRAME_BYTES as usize - 1];
+        socket.write_all(&[&hello[..], &FRAME_BYTES.to_le_bytes(), &payload].concat()).unwrap();
+        socket
+    };
+    // The kernel's buffers take a varying part of each frame, so the count is not fixed.
+    let is_within_limit = |_: &u32| read_peak_memory_mib(cluster.nodes[0].pid) < MEMORY_MIB + 16;
+    let _sockets = Vec::from_iter((0..500).take_while(is_within_limit).map(send_incomplete_frame));
+    assert_memory_limit(&cluster, MEMORY_MIB);
+}
+
+#[test]
+fn stay_within_memory_limit_under_outcome_lookups_in_a_missing_bucket() {
+    raise_descriptor_limit();
     let cluster = start_cluster(2 * MEMORY_MIB);
     for _ in 0..3 {
         let connect = |index: usize| TcpStream::connect(&cluster.nodes[index % 3].http_address).unwrap();

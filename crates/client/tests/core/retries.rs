@@ -158,6 +158,25 @@ fn reject_operations_beyond_max_outstanding_bytes() {
 }
 
 #[test]
+fn admit_other_buckets_while_one_holds_all_the_bytes_that_it_can() {
+    let settings =
+        CoreSettings { max_outstanding_bytes: 80 << 10, has_bucket_shares: true, ..build_settings() };
+    let mut harness = Harness::new_cold(settings);
+    // The second iteration requires that finished and rejected operations have released their share.
+    for _ in 0..2 {
+        (0..100).for_each(|_| harness.submit(build_get()));
+        let rejected_count = harness.results.len();
+        for _ in 0..5 {
+            harness.submit(Operation::GetObject { bucket: "other".into(), key: KEY.into() });
+        }
+        assert_eq!(harness.results.len(), rejected_count, "operations of another bucket are rejected");
+        assert_eq!(rejected_count, 31);
+        harness.advance_time(60_000);
+        assert_eq!(harness.results.drain(..).count(), 105);
+    }
+}
+
+#[test]
 fn finish_operation_with_zero_timeouts() {
     let mut harness = Harness::new();
     harness.submit_with_options(build_put(None), Options::with_timeout(std::time::Duration::ZERO));

@@ -110,8 +110,12 @@ impl Frontend {
         grpc: MetadataService,
     ) {
         let (descriptor, remote_address) = (socket.as_raw_fd(), socket.remote_address);
-        let admission =
-            self.admit_connection(socket, |socket| accept_stream(socket, self.get_tls()), Stream::get_role);
+        let admission = self.admit_connection(
+            &self.http_connection_limit,
+            socket,
+            |socket| accept_stream(socket, self.get_tls()),
+            Stream::get_role,
+        );
         let Some((stream, _permit)) = admission.await else { return };
         let _exit_guard = IS_CLOSING.subscribe();
         // A request that outlives `descriptor` has no caller, so its delay does not matter.

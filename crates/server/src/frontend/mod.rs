@@ -27,6 +27,10 @@ use crate::network::connection_limit::{ConnectionLimit, ConnectionPermit};
 use crate::network::listener::{AcceptedSocket, accept_sockets};
 use crate::system::resources::compute_frontend_share;
 
+/// An idle HTTP connection takes up to 30 KiB, so their number follows the memory limit too. At this ratio only HTTP/2,
+/// with many requests per connection, can reach the limit on requests.
+const REQUESTS_PER_HTTP_CONNECTION: usize = 2;
+
 pub(crate) struct FrontendSettings {
     /// Its credentials also authenticate callers.
     pub client: ClientConfig,
@@ -47,7 +51,8 @@ pub(crate) struct FrontendThread {
 pub(crate) struct Frontend {
     pub threads: Vec<FrontendThread>,
     settings: FrontendSettings,
-    connection_limit: Arc<ConnectionLimit>,
+    pub native_connection_limit: Arc<ConnectionLimit>,
+    http_connection_limit: Arc<ConnectionLimit>,
     log_limiter: LogLimiter,
 }
 
@@ -58,7 +63,8 @@ impl Frontend {
         zonemeta_client::initialize_batch_budget(share_bytes);
         let start_thread = |index| {
             let runtime = build_runtime()?;
-            let config = ClientConfig { cancels_abandoned_operations: true, ..settings.client.clone() };
+            let mut config = ClientConfig { cancels_abandoned_operations: true, ..settings.client.clone() };
+            config.core.has_bucket_shares = true;
             let client = runtime.block_on(async { Client::new(config) })?;
             let (handle, thread_client) = (runtime.handle().clone(), client.clone());
             spawn_thread(format!("frontend-{index}"), move || {
@@ -68,9 +74,12 @@ impl Frontend {
             })?;
             anyhow::Ok(FrontendThread { runtime: handle, client })
         };
+        let max_http_count =
+            zonemeta_http::compute_max_request_count(share_bytes) / REQUESTS_PER_HTTP_CONNECTION;
         Ok(Arc::new(Frontend {
             threads: (0..settings.thread_count).map(start_thread).collect::<Result<_, _>>()?,
-            connection_limit: ConnectionLimit::new(settings.max_connection_count),
+            native_connection_limit: ConnectionLimit::new(settings.max_connection_count),
+            http_connection_limit: ConnectionLimit::new(settings.max_connection_count.min(max_http_count)),
             log_limiter: LogLimiter::default(),
             settings,
         }))
@@ -87,7 +96,7 @@ impl Frontend {
     }
 
     pub fn count_connections(&self) -> usize {
-        self.connection_limit.count_connections()
+        self.native_connection_limit.count_connections() + self.http_connection_limit.count_connections()
     }
 
     /// Runs `serve_connection` for each connection to `listener`, on the thread that has the fewest of them.
@@ -115,9 +124,10 @@ impl Frontend {
         })
     }
 
-    /// Returns the result of `handshake`, and the connection's share of `max_connection_count`.
+    /// Returns the result of `handshake`, and the connection's share of `limit`.
     pub async fn admit_connection<T, F: Future<Output = Result<T, TransportError>>>(
         &self,
+        limit: &Arc<ConnectionLimit>,
         socket: AcceptedSocket,
         handshake: impl FnOnce(tokio::net::TcpStream) -> F,
         get_role: fn(&T) -> Role,
@@ -128,7 +138,7 @@ impl Frontend {
             self.log_limiter.log_connection_error(remote_address, error);
         });
         let connection = connection.ok()?;
-        let permit = self.connection_limit.acquire_permit((remote_address.ip(), get_role(&connection)));
+        let permit = limit.acquire_permit((remote_address.ip(), get_role(&connection)));
         Some((connection, permit.inspect_err(|reason| self.log_limiter.log_warning(reason)).ok()?))
     }
 }

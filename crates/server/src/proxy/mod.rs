@@ -13,7 +13,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_protocol::{ClusterId, NodeInfo, Operation};
-use zonemeta_transport::Identity;
+use zonemeta_transport::{Identity, QueueBudget};
 
 use crate::frontend::{Frontend, FrontendSettings, Monitored, load, register_http_rejections};
 use crate::lifecycle::process::{build_runtime, install_handlers};
@@ -27,6 +27,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PING_OPTIONS: Options = Options::with_timeout(Duration::from_secs(2));
 /// Longer than the interval at which the gRPC health service follows readiness.
 const DRAIN_TIME: Duration = Duration::from_secs(2);
+/// The budget of unsent native responses is this fraction of the memory limit. They can take twice as much.
+const RESPONSE_MEMORY_DIVISOR: usize = 16;
 
 pub struct ProxyConfig {
     /// Its credentials must be a proxy's. They also authenticate callers.
@@ -40,6 +42,7 @@ struct Proxy {
     frontend: Arc<Frontend>,
     /// Shared with every client of the process.
     cluster_id: Arc<OnceLock<ClusterId>>,
+    response_budget: Arc<QueueBudget>,
     log_limiter: LogLimiter,
     is_cluster_reachable: AtomicBool,
     /// Whether a shard has answered a native request since the latest ping began.
@@ -105,11 +108,12 @@ impl Proxy {
         thread_count: usize,
     ) -> anyhow::Result<Proxy> {
         let [native_requests, http_requests, failed_handshakes]: [Counter; 3] = Default::default();
+        let memory_limit_bytes = read_memory_limit(None);
         let frontend = Frontend::start_threads(FrontendSettings {
             client,
             thread_count,
             max_connection_count: raise_descriptor_limit(),
-            memory_limit_bytes: read_memory_limit(None),
+            memory_limit_bytes,
             http_requests: http_requests.clone(),
             failed_handshakes: failed_handshakes.clone(),
         })?;
@@ -117,6 +121,7 @@ impl Proxy {
         Ok(Proxy {
             frontend,
             cluster_id,
+            response_budget: QueueBudget::new(memory_limit_bytes / RESPONSE_MEMORY_DIVISOR),
             log_limiter: LogLimiter::default(),
             is_cluster_reachable,
             has_served_request: false.into(),

@@ -10,9 +10,7 @@ use zonemeta_http::MAX_TIMEOUT_MS;
 use zonemeta_protocol::{
     EncodedOperation, Operation, Output, Rejection, Reply, Request, RequestBody, Response,
 };
-use zonemeta_transport::{
-    FrameReader, FrameSender, Role, TransportError, accept_proxy_caller, create_frame_queue,
-};
+use zonemeta_transport::{FrameReader, FrameSender, Role, TransportError, accept_proxy_caller};
 
 use super::Proxy;
 use crate::frontend::{Monitored, RequestWeight, load};
@@ -42,12 +40,13 @@ impl Proxy {
         // The caller must be able to verify the cluster of everything that this connection will carry.
         let Some(&cluster_id) = self.cluster_id.get() else { return };
         let admission = frontend.admit_connection(
+            &frontend.native_connection_limit,
             socket,
             |socket| accept_proxy_caller(socket, cluster_id, frontend.get_tls()),
             |stream| stream.remote_role,
         );
         let Some((stream, _permit)) = admission.await else { return };
-        let (responses, writer) = create_frame_queue(MAX_UNSENT_BYTES);
+        let (responses, writer) = self.response_budget.create_queue(MAX_UNSENT_BYTES);
         let connection = CallerConnection {
             proxy: self.clone(),
             client,

@@ -1,0 +1,60 @@
+//! Keeps one bucket from taking all of `max_outstanding_bytes` in a client that serves many callers.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use zonemeta_protocol::Operation;
+
+/// A bucket may hold this multiple of the free bytes: one bucket 7/8 of the limit, and two 13/14 together.
+const FREE_BYTES_FACTOR: usize = 3;
+
+/// The bytes of the operations that started while over half of the limit was in use, by the hash of their bucket's
+/// name. Below that, an operation costs nothing here.
+pub(crate) struct BucketShares(Box<[usize; 256]>);
+
+impl BucketShares {
+    pub fn new() -> BucketShares {
+        BucketShares(Box::new([0; 256]))
+    }
+
+    /// Returns the index of the share that `operation` counts toward. Operations without a bucket have one together.
+    pub fn compute_index(operation: &Operation) -> u8 {
+        let mut hasher = DefaultHasher::new();
+        get_bucket_name(operation).hash(&mut hasher);
+        hasher.finish() as u8
+    }
+
+    /// Counts `size_bytes` in any case. Returns whether the share had room, given `free_bytes` of the limit.
+    pub fn add_bytes(&mut self, index: u8, size_bytes: usize, free_bytes: usize) -> bool {
+        let used_bytes = &mut self.0[usize::from(index)];
+        std::mem::replace(used_bytes, *used_bytes + size_bytes) <= FREE_BYTES_FACTOR * free_bytes
+    }
+
+    pub fn remove_bytes(&mut self, index: u8, size_bytes: usize) {
+        self.0[usize::from(index)] -= size_bytes;
+    }
+}
+
+fn get_bucket_name(operation: &Operation) -> Option<&str> {
+    Some(match operation {
+        Operation::CreateBucket { bucket, .. }
+        | Operation::GetBucket { bucket }
+        | Operation::DeleteBucket { bucket }
+        | Operation::GetObject { bucket, .. }
+        | Operation::GetVersion { bucket, .. }
+        | Operation::AcknowledgeGarbage { bucket, .. }
+        | Operation::PurgeBucket { bucket, .. }
+        | Operation::LocateKey { bucket, .. }
+        | Operation::SplitShard { bucket, .. }
+        | Operation::ResumeBucketDeletion { bucket, .. } => bucket,
+        Operation::PutObject(put) => &put.bucket,
+        Operation::DeleteObject(delete) => &delete.bucket,
+        Operation::Write { target, .. } | Operation::WriteToBucket { target, .. } => &target.bucket,
+        Operation::ListObjects(listing) => &listing.bucket,
+        Operation::ListVersions(request) => &request.listing.bucket,
+        Operation::ListUploads(request) => &request.listing.bucket,
+        Operation::ListParts(request) => &request.bucket,
+        Operation::ListGarbage(request) => &request.bucket,
+        Operation::GetOutcome { request_id } => &request_id.bucket,
+        _ => return None,
+    })
+}
