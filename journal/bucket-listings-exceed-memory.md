@@ -12,12 +12,13 @@
 
 **Test.** `run_one_listing_of_buckets_at_a_time`.
 
-**Not bounded.** Every node holds the catalog outside its budgets: 150 MiB for those buckets, and 300 MiB on the controller's leader. One listing adds its 50 MiB at any limit.
+**With a full catalog.** The [limit on names](catalog-exceeds-memory-limit.md) also bounds a listing. With all the names that it allows, two concurrent listings per node took the controller's leader from 60 to 65 MiB at
+`memory_mib = 128`, and from 125 to 132 MiB at 256.
 
 ## Two related leads that showed no fault
 
 One run each, at `memory_mib = 256`:
 
 - After 250,000 of 300,000 records were deleted, a node had 479 tables. That matters only under an `RLIMIT_NOFILE` of that order, as
-  [connections-exhaust-descriptors.md](connections-exhaust-descriptors.md) says.
+  [tables-exhaust-descriptors.md](tables-exhaust-descriptors.md) says.
 - An election loads a row for each bucket that was ever deleted in the shard. After 20,000 deletions, a failover took 0.59 s, against 0.67 s before them.

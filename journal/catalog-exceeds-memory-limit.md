@@ -15,7 +15,7 @@
 **Smaller nodes.** At first the limit was only the leader's. From cluster version 6 on, a node whose catalog has half of its own limit reports that limit with each measurement, and the
 controller applies the lowest. A limit stays while its node is down, and ends after three measurements without it. It is not replicated, so a new leader lacks it until the node reports.
 
-**Limits.** The share overlaps the other budgets, so a full catalog and an overload together can still exceed the limit. A catalog that is already larger stays so, and the node logs a warning
+**Limits.** The share overlaps the other budgets, so a full catalog and an overload together can still [exceed the limit](#still-open-a-full-catalog-during-two-overloads). A catalog that is already larger stays so, and the node logs a warning
 (`known_issue_exceed_catalog_memory_that_is_lowered_below_the_existing_names`). No name can be removed. Refusing the start was rejected: it would stop every node of a cluster in which 0.2.0 created more names, and
 a node that exceeds this share usually still runs.
 
@@ -27,3 +27,17 @@ although reads and writes must continue without it. The prototype was discarded.
 **Follow-up.** A model-run review found that the error named no remedy, and omitted that deleted buckets count, so an operator would delete buckets in vain. It now names both.
 
 **Tests.** `refuse_only_new_names_beyond_the_memory_of_the_catalog`, `refuse_new_bucket_names_beyond_the_memory_of_the_smallest_node`.
+
+## Still open: a full catalog during two overloads
+
+These are the peak MiB of the controller's leader with all the names that the limit allows. They precede [the smaller shares](zone-loss-exceeds-cgroup.md).
+
+| Load, cumulative | `memory_mib = 128` | 256 |
+|---|--:|--:|
+| Concurrent `list_buckets` | 65 | 132 |
+| 45 callers of large batches on the three nodes | 100 | 224 |
+| 32,000 waiting puts of 4 KB over HTTP/2 | Not run | **348** |
+
+**Failed attempt.** A build with a quarter of the [limit on requests](small-requests-exceed-memory-limit.md) stayed at 236 MiB. It would leave every node of 256 MiB 1,638 requests and 819 HTTP connections, whatever its catalog, and was discarded.
+
+**Test.** `known_issue_exceed_memory_with_full_catalog_and_overload` checks the sum of the shares.

@@ -22,9 +22,10 @@ const MIN_HUGE_PAGE_MEMORY_BYTES: usize = 1 << 30;
 const HUGE_PAGE_MEMORY_BYTES_PER_WORKER: usize = 256 << 20;
 /// Shares of the remaining memory. At worst five write buffers and twice the retained log exist at once, which
 /// leaves 3/16 for requests and the page cache.
-const CACHE_MEMORY_DIVISOR: usize = 4;
-const BUFFER_MEMORY_DIVISOR: usize = 16;
-const RETAINED_LOG_MEMORY_DIVISOR: usize = 8;
+const LARGE_MEMORY_DIVISORS: MemoryDivisors = MemoryDivisors { cache: 4, buffer: 16, retained_log: 8 };
+/// Below this much remaining memory, the budgets of requests exceed what those shares leave. They take up to 19/30.
+const MIN_LARGE_MEMORY_BYTES: usize = 1728 << 20;
+const SMALL_MEMORY_DIVISORS: MemoryDivisors = MemoryDivisors { cache: 16, buffer: 24, retained_log: 16 };
 /// Overlaps the other shares, which only an overload fills together. It allows 100,000 buckets at 512 MiB.
 const CATALOG_MEMORY_DIVISOR: usize = 2;
 /// The unit of the budgets of read results, replaced rows and directory caches.
@@ -44,6 +45,16 @@ const MAX_CLIENT_COUNT: u64 = 16_384;
 /// A killed process holds its lock until the kernel has finished its writes.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+struct MemoryDivisors {
+    cache: usize,
+    buffer: usize,
+    retained_log: usize,
+}
+
+fn choose_divisors(memory_bytes: usize) -> MemoryDivisors {
+    if memory_bytes < MIN_LARGE_MEMORY_BYTES { SMALL_MEMORY_DIVISORS } else { LARGE_MEMORY_DIVISORS }
+}
 
 impl NodeConfig {
     /// Returns `garbage_grace_period_s` and `outcome_retention_s`, with the default for each that is absent.
@@ -88,11 +99,12 @@ pub(crate) fn limit_disk_use(settings: &mut NodeSettings, disk_bytes: u64) {
 }
 
 fn limit_memory(settings: &mut NodeSettings, memory_bytes: usize) {
-    settings.retained_log_bytes = settings.retained_log_bytes.min(memory_bytes / RETAINED_LOG_MEMORY_DIVISOR);
+    let divisors = choose_divisors(memory_bytes);
+    settings.retained_log_bytes = settings.retained_log_bytes.min(memory_bytes / divisors.retained_log);
     settings.request_share_bytes = settings.request_share_bytes.min(memory_bytes / REQUEST_MEMORY_DIVISOR);
     settings.catalog_bytes = memory_bytes / CATALOG_MEMORY_DIVISOR;
     // The inverse of the write buffer size in `build_engine_options`.
-    let max_checkpoint_bytes = memory_bytes / BUFFER_MEMORY_DIVISOR * 2 / 3;
+    let max_checkpoint_bytes = memory_bytes / divisors.buffer * 2 / 3;
     settings.checkpoint_bytes = settings.checkpoint_bytes.min(max_checkpoint_bytes as u64);
 }
 
@@ -101,10 +113,11 @@ pub(crate) fn build_engine_options(
     settings: &NodeSettings,
     hash_seed: u64,
 ) -> EngineOptions {
-    let default_cache_bytes = || compute_usable_memory(config) / CACHE_MEMORY_DIVISOR;
+    let memory_bytes = compute_usable_memory(config);
+    let default_cache_bytes = memory_bytes / choose_divisors(memory_bytes).cache;
     let buffer_bytes = settings.checkpoint_bytes * 3 / 2;
     EngineOptions {
-        cache_bytes: config.cache_mib.map_or_else(default_cache_bytes, |cache_mib| cache_mib << 20),
+        cache_bytes: config.cache_mib.map_or(default_cache_bytes, |cache_mib| cache_mib << 20),
         buffer_bytes: buffer_bytes as usize,
         partition_bytes: EngineOptions::default().partition_bytes.min(2 * buffer_bytes),
         memory_bytes: read_memory_limit(config.memory_mib) as u64,
@@ -212,6 +225,40 @@ mod tests {
                 + 8 * settings.request_share_bytes;
             assert!(total_bytes + RESERVED_MEMORY_BYTES < memory_mib << 20, "memory_mib={memory_mib}");
         }
+    }
+
+    /// Returns the sum of the shares that a batch load fills during an outage, and the catalog's share, each as a
+    /// fraction of the usable memory.
+    fn compute_share_fractions(memory_mib: usize) -> [f64; 2] {
+        let config = NodeConfig::new(zonemeta_protocol::NodeId(1), "data".into(), String::new(), Vec::new());
+        let config = NodeConfig { memory_mib: Some(memory_mib), ..config };
+        let settings = build_node_settings(&config);
+        let options = build_engine_options(&config, &settings, 0);
+        let total_bytes = options.cache_bytes
+            + 5 * options.buffer_bytes
+            + 2 * settings.retained_log_bytes
+            + 8 * settings.request_share_bytes
+            + 7 * compute_frontend_share(read_memory_limit(config.memory_mib));
+        [total_bytes, settings.catalog_bytes]
+            .map(|size_bytes| size_bytes as f64 / compute_usable_memory(&config) as f64)
+    }
+
+    /// The excess over 1 comes out of [`RESERVED_MEMORY_BYTES`].
+    const MAX_SHARE_FRACTION: f64 = 1.03;
+
+    #[test]
+    fn fit_the_http_budgets_beside_the_other_shares() {
+        for memory_mib in [128, 256, 512, 1024, 1791, 1792, 4096] {
+            let [fraction, _] = compute_share_fractions(memory_mib);
+            assert!(fraction < MAX_SHARE_FRACTION, "the shares take {fraction} at memory_mib={memory_mib}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the catalog overlaps the other shares")]
+    fn known_issue_exceed_memory_with_full_catalog_and_overload() {
+        let fraction: f64 = compute_share_fractions(256).iter().sum();
+        assert!(fraction < MAX_SHARE_FRACTION, "the catalog overlaps the other shares: they take {fraction}");
     }
 
     #[test]
