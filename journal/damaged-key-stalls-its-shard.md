@@ -8,7 +8,7 @@ with `NotLeader` or `Indeterminate`.
 
 **Fix.** A read names its request and the key that it blocks. The node rejects only that request, with a retry hint, and serves the key's next one.
 
-**Elsewhere.** The outcome sweep now repeats a step that meets damage; no test covers that. A damaged bucket table still restarts the machine, because every request needs it.
+**Elsewhere.** The outcome sweep now repeats a step that meets damage (`repeat_a_sweep_step_that_reads_a_damaged_block`). A damaged bucket table still restarts the machine, because every request needs it.
 
 **Result.** In one run, 10,754 calls on intact keys succeeded in 20 s, and none failed.
 

@@ -110,6 +110,21 @@ fn rule_10_purges_only_expired_outcomes_without_garbage() {
 }
 
 #[test]
+fn repeat_a_sweep_step_that_reads_a_damaged_block() {
+    let mut shard = Shard::new();
+    shard.put_object("key", &[]);
+    shard.put_object("key", &[]);
+    shard.engine.damage_span((vec![OUTCOME_FAMILY], vec![OUTCOME_FAMILY + 1]));
+    shard.advance_time(2 * RETENTION_MS);
+    // `Shard` panics if a read job fails, where a node would replace the state machine.
+    shard.run_ticks(10);
+    shard.engine.clear_damage();
+    assert_eq!(shard.list_rows(OUTCOME_FAMILY).len(), 1);
+    shard.run_ticks(10);
+    assert_eq!(shard.list_rows(OUTCOME_FAMILY).len(), 0);
+}
+
+#[test]
 fn sweep_keeps_up_with_the_write_rate() {
     const ROWS_PER_SECOND: usize = 2000;
     const RETENTION_S: usize = 16;

@@ -275,3 +275,14 @@ fn slow_row_repair_without_stopping_it_while_free_space_is_short() {
         "the repair took {short_time:?}, and {ample_time:?} with ample space"
     );
 }
+
+/// A capacity of 0 stands for a full disk whose reserve file is used up.
+#[test]
+#[should_panic(expected = "the node exits on a full disk")]
+fn known_issue_fail_to_start_without_any_free_space() {
+    let (mut cluster, third) = start_with_small_disk();
+    cluster[third].disk.fs.set_capacity(0);
+    cluster[third].cycle_power();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster[third].exit_error, None, "the node exits on a full disk");
+}

@@ -159,3 +159,41 @@ impl File for ReserveBackedFile {
         self.fs.check_sync(self.file.sync())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use rustix::thread::UnshareFlags;
+    use zonemeta_engine::{EngineOptions, TieredEngine};
+
+    use super::*;
+
+    fn run_command(command: &mut Command) {
+        assert!(command.status().unwrap().success(), "{command:?} failed");
+    }
+
+    #[test]
+    fn rewrite_a_damaged_manifest_on_a_full_disk() {
+        // SAFETY: The flags leave the table of file descriptors shared.
+        if unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }.is_err() {
+            return eprintln!("skipped: mounting a tmpfs needs root");
+        }
+        let directory = tempfile::tempdir().unwrap();
+        let (path, engine_path) = (directory.path(), directory.path().join("engine"));
+        run_command(Command::new("mount").args(["--make-rprivate", "/"]));
+        run_command(Command::new("mount").args(["-t", "tmpfs", "-o", "size=4m", "none"]).arg(path));
+        create_reserve_file(path).unwrap();
+        let fs = Arc::new(ReserveFileSystem::new(path));
+        fs.create_directory(&engine_path).unwrap();
+        let engine = TieredEngine::open(fs, &engine_path, EngineOptions::create_for_tests(0)).unwrap();
+        let manifest_path = engine_path.join("manifest");
+        let expected = std::fs::read(&manifest_path).unwrap();
+        std::fs::write(&manifest_path, vec![0; expected.len()]).unwrap();
+        std::fs::write(path.join("filler"), vec![1; 4 << 20]).unwrap_err();
+
+        while engine.run_scrub(&mut |_| Ok(())).unwrap() {}
+        assert!(std::fs::read(&manifest_path).unwrap() == expected, "the manifest is still damaged");
+        run_command(Command::new("umount").arg("--lazy").arg(path));
+    }
+}
