@@ -11,6 +11,8 @@ the log, new tables and those reads. The engine removes a table's file only afte
 
 **Failed attempt.** With only the last quarter reserved, the node reached 510 tables under the limit of 128. But a start opens the tables first, and its threads then took the rest, so it closed every connection.
 
+**Result.** Under the limit of 128, a node had 134 tables with 64 descriptors. A rolling restart, the rebuild of one node and `admin verify` then succeeded.
+
 **Cost.** Such a table is read only on the read pool, without read-ahead, until a merge or a restart replaces it. Nothing changes below half of the limit.
 
 **Test.** `read_and_write_with_more_readers_than_descriptors`.

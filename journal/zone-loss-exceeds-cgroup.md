@@ -9,10 +9,10 @@
 **Fix** ([`resources.rs`](../crates/server/src/system/resources.rs)). Below a limit of 1,792 MiB, the cache gets 1/16 instead of 1/4, a write buffer 1/24 instead of 1/16, and retained entries 1/16 instead of 1/8. The sum falls from 1.45 to 1.03 times the usable
 memory. Larger nodes are unchanged, because most budgets have reached their upper bounds there.
 
-| Peak anonymous MiB of a survivor, one run each | 128 MiB | 256 MiB | 512 MiB | 1 GiB |
+| Peak anonymous MiB of a survivor, highest of one to three runs | 128 MiB | 256 MiB | 512 MiB | 1 GiB |
 |---|--:|--:|--:|--:|
 | Before | Killed | Killed | Killed | 584 |
-| With these shares | 105 | 196 | 354 | 444 |
+| With these shares | 105 | 208 | 354 | 444 |
 
 **Rejected.** Smaller budgets for requests. Each must admit the largest request, so they hardly shrink at 128 and 256 MiB.
 

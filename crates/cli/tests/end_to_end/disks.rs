@@ -33,7 +33,7 @@ fn wait_until_ready(cluster: &DevCluster) {
     }
 }
 
-/// Returns a cluster whose nodes flush after every 3 MB.
+/// Returns a cluster whose nodes flush after every 2 MB.
 fn start_small_nodes() -> DevCluster {
     let mut cluster = DevCluster::start(3);
     restart_nodes(&mut cluster, |cluster, index| {
