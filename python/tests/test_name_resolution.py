@@ -11,6 +11,7 @@ import pytest
 import zonemeta
 from zonemeta import connection_pool
 from zonemeta.resolver import Resolver
+from zonemeta.transport import Transport
 
 ADDRESSES = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", 1))]
 TIMEOUT_S = 60
@@ -173,3 +174,28 @@ def test_return_to_an_address_that_was_demoted_long_ago(monkeypatch, age_s, is_l
     resolver.record_unresponsive(current, age_s - 2)
     assert resolver.is_left(current) == is_left
     assert resolver.sort_addresses(addresses)[0][-1] == (restarted if is_left else current)
+
+
+def test_leave_an_address_that_rejects_every_attempt_but_not_for_a_demoted_one(monkeypatch):
+    now_s, ports = [0.0], []
+
+    def answer_request(pool, *_arguments):
+        response = connection_pool.Response()
+        response.address = pool.resolver.sort_addresses(pool.resolver.resolve_host(TIMEOUT_S))[0][-1]
+        if not ports:
+            pool.resolver.demote_address(("127.0.0.1", 2))
+        ports.append(response.address[1])
+        response.status, response.body = 503, b'{"error": {"code": "retry_later", "message": ""}}'
+        if len(ports) == 2:
+            response.status, response.body = 200, b'{"version": 1, "request_id": "id"}'
+        return response
+
+    addresses = [(*ADDRESSES[0][:-1], ("127.0.0.1", port)) for port in (1, 2, 3)]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_arguments, **_options: addresses)
+    monkeypatch.setattr(connection_pool.ConnectionPool, "post_request", answer_request)
+    monkeypatch.setattr(time, "monotonic", lambda: now_s[0])
+    transport = Transport(["proxies.invalid:1"], credentials=None, pool_size=1, response_margin_s=0)
+    for _ in range(9):
+        now_s[0] += 1
+        transport.send_request("delete_object", {"request_id": "id"}, timeout_s=2, connect_timeout_s=2)
+    assert ports == [1, 1, 1, 1, 1, 3, 3, 3, 1]

@@ -24,6 +24,8 @@ Address = tuple[socket.AddressFamily, socket.SocketKind, int, str, Any]
 MAX_REFRESH_WAIT_S = 0.1
 # An address that was demoted this long ago may replace one that serves only some requests.
 MIN_DEMOTION_AGE_S = 30
+# An address is left after the host has rejected every attempt for this long.
+MAX_REJECTION_TIME_S = 2
 
 
 def count_common_prefix_bits(left: SocketAddress, right: SocketAddress) -> int:
@@ -49,10 +51,13 @@ class Resolver:
         self._demoted_at: dict[SocketAddress, float] = {}
         # When each address last served a request. It too is replaced, except to update an entry.
         self._served_at: dict[SocketAddress, float] = {}
-        # When each address was last left after a slow failure, although it served other requests.
+        # When each address was last left after rejections, or after a slow failure while it served other requests.
         self._left_at: dict[SocketAddress, float] = {}
+        # The first rejection since the host last served a request, or since rejections last changed its address.
+        self._rejected_since = math.inf
 
     def record_service(self, address: SocketAddress, now: float) -> None:
+        self._rejected_since = math.inf
         if address not in (times := self._served_at):
             current = [entry[-1] for entry in self._addresses]
             self._served_at = {other: times[other] for other in current if other in times} | {address: now}
@@ -63,8 +68,19 @@ class Resolver:
         """An address that has served other requests since `sent_at` only waits for a shard, which another may reach."""
         if self._served_at.get(address, -math.inf) <= sent_at:
             self.demote_address(address)
+        else:
+            self._leave_address(address, sent_at)
+
+    def record_rejection(self, address: SocketAddress, sent_at: float) -> None:
+        """A proxy that is cut off rejects at once if waiting calls fill it. So does a busy one: neither is demoted."""
+        self._rejected_since = min(self._rejected_since, sent_at)
+        if sent_at - self._rejected_since >= MAX_REJECTION_TIME_S:
+            self._rejected_since = math.inf
+            self._leave_address(address, sent_at)
+
+    def _leave_address(self, address: SocketAddress, sent_at: float) -> None:
         # Attempts that overlap change the address once.
-        elif max((times := self._left_at).values(), default=-math.inf) <= sent_at:
+        if max((times := self._left_at).values(), default=-math.inf) <= sent_at:
             current, now = [entry[-1] for entry in self._addresses], time.monotonic()
             self._left_at = {other: times[other] for other in current if other in times} | {address: now}
             # Restarts leave all other addresses demoted, although they have long recovered.

@@ -93,6 +93,8 @@ class Transport:
             # The other addresses of the host can keep the endpoint responsive.
             if address is not None:
                 pool.resolver.record_unresponsive(address, sent_at)
+        elif failure_count > 0 and address is not None:
+            pool.resolver.record_rejection(address, sent_at)
         if failure_count > 0 and self._selector.leave_endpoint(index, now) and is_unresponsive and is_slow:
             self._start_health_checks(min(timeout_s, connect_timeout_s))
         return result
