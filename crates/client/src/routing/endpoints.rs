@@ -27,6 +27,8 @@ const MAX_CONGESTED_SILENCE: Duration = Duration::from_secs(5);
 const CHANGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// For this long, a command keeps other calls at a failing proxy. A stopping proxy has exited by then.
 const MAX_COMMAND_WAIT: Duration = Duration::from_secs(3);
+/// If the addresses of a name have failed for this long, probably all of them do.
+const MAX_FAILOVER_TIME: Duration = Duration::from_secs(10);
 
 impl Router {
     fn list_endpoints(&self) -> Vec<PeerIndex> {
@@ -121,8 +123,10 @@ impl Router {
             return;
         }
         let interval = ((now - failing_since) / 2).clamp(MIN_ROUND_INTERVAL, MAX_ADDRESS_CHANGE_INTERVAL);
-        self.peers[proxy].address_change_times = Some((failing_since, now + interval));
-        if self.can_repeat_calls(proxy, failing_since) {
+        let can_repeat = self.can_repeat_calls(proxy, failing_since);
+        let due_at = now + if can_repeat { interval } else { MIN_ROUND_INTERVAL };
+        self.peers[proxy].address_change_times = Some((failing_since, due_at));
+        if can_repeat {
             self.request_address_change(proxy);
         }
     }
@@ -159,13 +163,15 @@ impl Router {
         self.copies.iter_peer_copies(proxy).any(|(_, copy)| self.calls[copy.call].has_lost_copy)
     }
 
-    /// A command is interrupted at most once, and only for the sake of calls that are not commands.
+    /// A command is interrupted only for calls that are not commands, and after [`MAX_FAILOVER_TIME`] only once.
     fn can_repeat_calls(&self, proxy: PeerIndex, failing_since: MonotonicTime) -> bool {
-        let may_interrupt_command = self.get_time() - failing_since >= MAX_COMMAND_WAIT
+        let failure_duration = self.get_time() - failing_since;
+        let may_interrupt_command = failure_duration >= MAX_COMMAND_WAIT
             && self.calls.values().any(|call| !needs_connection(&call.request));
         self.copies.iter_peer_copies(proxy).all(|(_, copy)| {
             let call = &self.calls[copy.call];
-            (may_interrupt_command && !call.has_lost_copy) || !needs_connection(&call.request)
+            (may_interrupt_command && (failure_duration < MAX_FAILOVER_TIME || !call.has_lost_copy))
+                || !needs_connection(&call.request)
         })
     }
 

@@ -440,8 +440,9 @@ fn leave_failed_address_despite_command_while_other_calls_wait() {
 #[test]
 fn interrupt_command_once_while_all_addresses_refuse_other_calls() {
     let mut harness = connect_name(&[1, 2, 3]);
-    for operation in [Operation::GetStatus, build_get()] {
+    for operation in [build_get(), Operation::GetStatus] {
         harness.submit_with_options(operation, Options::with_timeout(Duration::from_secs(60)));
+        harness.advance_time(11_000);
     }
     harness.advance_time(30_000);
     let body = RequestBody::Execute(EncodedOperation::new(&Operation::GetStatus));
@@ -461,4 +462,14 @@ fn leave_silent_address_after_its_name_gains_another() {
         let delay_ms = harness.now_ms - started_at_ms;
         assert!(delay_ms <= max_delay_ms, "delay_ms is {delay_ms}; expected at most {max_delay_ms}");
     }
+}
+
+#[test]
+fn leave_second_cut_off_address_despite_interrupted_command() {
+    let mut harness = connect_name(&[1, 2]);
+    for operation in [Operation::GetStatus, build_get()] {
+        harness.submit_with_options(operation, Options::with_timeout(Duration::from_secs(60)));
+    }
+    harness.advance_time(5_200);
+    assert_eq!(harness.resolved_proxies[0], 3);
 }
