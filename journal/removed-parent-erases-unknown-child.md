@@ -42,6 +42,9 @@ A file that cannot be read counts as such a start. `admin upgrade` removes the f
 | The survivor runs 0.2.0 before the recovery | The children cannot be recovered, as before. None is recovered from the list |
 | It catches up under 0.2.0, half of the objects are deleted, and the cluster is upgraded | All 118 shards are consistent, and exactly the other half is readable |
 
+With 0.2.0 on the wiped nodes, 2 and 9 of 95 shards needed a second `admin recover`. That release closes the connection at the query for old rows, so the client
+no longer sends it one (`send_old_rows_order_to_no_node_of_version_5`).
+
 The simulator runs only at version 6. A build that starts it at version 5 failed 51 of 300 seeds without the fix, nearly all in checks of imports or after a recovery.
 With the fix it failed the same, and one more that recovered the controller and used no old rows.
 

@@ -95,6 +95,7 @@ fn requires_version_6(body: &RequestBody) -> bool {
         | RequestBody::WaiveOutage { .. }
         | RequestBody::GetClusterVersion
         | RequestBody::RecoverReplicaWithDeletions(..)
+        | RequestBody::RecoverOldRows(_)
         | RequestBody::AnnounceNodes(_) => true,
         RequestBody::Shard(_, request) => is_damage_report(request),
         RequestBody::Relay(_, request) => is_damage_report(request),

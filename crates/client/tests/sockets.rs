@@ -273,6 +273,16 @@ async fn send_damage_report_to_no_node_of_version_5() {
 }
 
 #[tokio::test]
+async fn send_old_rows_order_to_no_node_of_version_5() {
+    let client = Client::new(start_nodes(&[Behavior::ServeVersion5]).await).unwrap();
+    let descriptor = ClusterMap::default().controller;
+    let order = OldRowsOrder { descriptor, other_voters: None, is_empty: false, deletions: Vec::new() };
+    let body = Box::new(RequestBody::RecoverOldRows(Box::new(order)));
+    let error = client.execute(Operation::CallNode { node_id: NodeId(1), body }, OPTIONS).await.unwrap_err();
+    assert!(error.message.contains("wire_version is 5"), "{error}");
+}
+
+#[tokio::test]
 async fn delay_requests_to_other_zones() {
     let zone_round_trip = Duration::from_millis(30);
     let config = ClientConfig {
