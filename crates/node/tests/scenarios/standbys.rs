@@ -461,3 +461,24 @@ fn keep_standbys_while_returned_voter_is_lossy_and_another_is_down() {
     cluster.network.remove_all_rules();
     assert_recovery_without_standbys(&mut cluster);
 }
+
+#[test]
+fn survive_second_failure_while_lossy_voter_receives_no_entries() {
+    for is_leader_lost in [false, true] {
+        let (mut cluster, [leader, follower, lossy]) =
+            Cluster::start_with(0, |settings| settings.replication.standby_delay = 3 * SECOND);
+        let standbys = [leader, follower].map(|node_id| cluster.add_node(node_id));
+        make_node_lossy(&mut cluster, lossy);
+        cluster.put_values(SHARD, 5, 1);
+        cluster.assert_throughout(5 * SECOND, "a current voter gets no standbys", |c| {
+            list_standbys(c).is_empty()
+        });
+        cluster.network.hold_packets(move |header| header.to == lossy && header.kind == Kind::Append);
+        cluster.put_values(SHARD, 5, 2);
+        wait_for_standbys(&mut cluster, standbys.into());
+        cluster[if is_leader_lost { leader } else { follower }].power_off();
+        assert_writable_within(&mut cluster, 5 * SECOND, 3);
+        cluster.network.remove_all_rules();
+        assert_recovery_without_standbys(&mut cluster);
+    }
+}

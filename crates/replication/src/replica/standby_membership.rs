@@ -34,7 +34,7 @@ struct Downtime {
 
 #[derive(Default)]
 pub(super) struct StandbyTimers {
-    /// For the members whose nodes are not live.
+    /// For the members whose nodes are not live, and the voters that are lossy and not current.
     downtimes: BTreeMap<ReplicaId, Downtime>,
     /// Present while standbys are due and have no nodes yet, or one of them is down.
     search_started_at: Option<MonotonicTime>,
@@ -104,16 +104,27 @@ impl Replica {
             .is_some_and(|leadership| leadership.standby_timers.refused_at.contains_key(&node_id))
     }
 
+    /// These voters count as down: a link that drops the entries can still pass enough heartbeats to keep a node live.
+    fn list_lagging_lossy_voters(&self, context: &ReplicaContext) -> Vec<ReplicaId> {
+        let voters = self.header.membership.iter_voters().filter(|voter| {
+            Self::find_live_member(context, voter).is_some_and(|peer| peer.is_lossy)
+                && !self.is_voter_current(context, voter)
+        });
+        voters.map(|voter| voter.id).collect()
+    }
+
     /// Call at each tick of a leader.
     pub(super) fn update_standby_timers(&mut self, context: &mut ReplicaContext) {
         let (is_due, now) = (self.find_absent_voter(context).is_some(), context.now.monotonic);
         let refusing_nodes = self.list_refusing_nodes();
+        let lossy_ids = self.list_lagging_lossy_voters(context);
         let Some(leadership) = &mut self.leadership else { return };
         let (timers, membership) = (&mut leadership.standby_timers, &self.header.membership);
         timers.refused_at.retain(|_, &mut time| now - time < context.settings.standby_delay);
         timers.refused_at.extend(refusing_nodes.into_iter().map(|node_id| (node_id, now)));
         let find_failure = |member: &Member| {
-            let peer = context.view.find_peer(member.id.get_node_id()).filter(|peer| !peer.is_live)?;
+            let peer = context.view.find_peer(member.id.get_node_id());
+            let peer = peer.filter(|peer| !peer.is_live || lossy_ids.contains(&member.id))?;
             // A new peer or a new process of one has not been heard yet.
             let is_start_unknown = peer.heard_at == MonotonicTime::default();
             let downtime =

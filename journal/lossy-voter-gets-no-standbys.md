@@ -1,0 +1,23 @@
+# A live voter that received no entries got no standbys
+
+**Found by** the tester of the core, on nine real nodes.
+
+**Symptom.** One zone's links dropped packets above 1,400 bytes, or 60% of all packets, for 40 s. Of 36 shards, 0 and 22 to 23 had standbys.
+After the loss of one more node, 12 and 4 to 5 shards stayed unwritable. No data was lost.
+
+**Cause.** Standbys were due after 15 s in which the voter's node was never live. Heartbeats are small, and so are the probes on each replaced
+connection, so the node was live all or part of the time.
+
+**Fix.** A voter's downtime also runs while its node reports that it is lossy and the voter is not current. The steps of the membership change and
+the conditions for removing standbys are unchanged, and so is the downtime of a standby.
+
+**Rejected.** Counting every voter that is behind would add standbys to, and stop the splits of, each shard with a slow follower.
+
+**Cost.** Such a shard does not split. `single_voter_time_s` counts the lossy voter as down too, so a second, failed voter is rebuilt after 10 s.
+
+**Result.** All 36 shards had standbys in four runs with the size limit and three with 60% loss. All were writable 1.1, 1.2, 7.7 and 7.8 s after the
+kill with the size limit, and within 1.1 s with the loss. The two long delays were not investigated.
+
+**Remaining.** `status` shows the zone's nodes as live, and their `/health` is 200. A shard that has had no large append has a current voter there, and no standbys.
+
+**Test.** `survive_second_failure_while_lossy_voter_receives_no_entries`.
