@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use zonemeta_placement::{NodeHealth, NodeState, PlannerInput, find_blockers, plan_changes};
+use zonemeta_placement::{
+    NodeHealth, NodeState, PlannerInput, find_blockers, plan_changes, plan_deferred_moves,
+};
 use zonemeta_protocol::limits::validate_range;
 use zonemeta_protocol::{
     ClusterChange, ClusterSettings, Error, ErrorCode, MAX_NODE_COUNT, MapDelta, MonotonicTime, NodeId,
@@ -76,6 +78,10 @@ impl ControlMachine {
                 && status.nodes.iter().any(|node| node.is_live && node.mode == NodeMode::Drained);
             status.nodes.iter_mut().for_each(|node| node.max_version = max_versions.get(&node.id).copied());
             summarize_traffic(&traffic, &mut status);
+            // A status without moves or planned changes tells the operator that balancing has ended.
+            if status.move_count == 0 && status.planned_changes.is_empty() {
+                status.planned_changes = plan_deferred_moves(input);
+            }
             Ok(ReadResult::Status(reply_id, status))
         });
         Ok(())

@@ -19,7 +19,7 @@ use zonemeta_protocol::{
 };
 
 pub use input::*;
-pub use planner::{find_blockers, plan_changes};
+pub use planner::{find_blockers, plan_changes, plan_deferred_moves};
 pub use work::{compute_leader_work, compute_replica_work};
 pub use zones::validate_nodes;
 

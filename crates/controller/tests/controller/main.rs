@@ -1,6 +1,7 @@
 //! Tests of the control state machine.
 
 mod catalog;
+mod deferred_moves;
 mod delayed_changes;
 mod harness;
 mod placement;

@@ -10,7 +10,7 @@ use crate::work::{compute_leader_work, compute_replica_work};
 use crate::{NodeHealth, NodeState, PlannerInput, PlannerSettings, Voters, ZONE_COUNT, zones};
 
 /// After a zone returns, rates include the clients' backlog and disks are busy with catch-up.
-const ZONE_SETTLING_DELAY: Duration = Duration::from_secs(30);
+pub const ZONE_SETTLING_DELAY: Duration = Duration::from_secs(30);
 /// With more nodes than this unmeasured, the mean load is unknown too.
 const MAX_UNMEASURED_NODE_SHARE: f64 = 0.25;
 /// Widens the tolerated ranges of an idle cluster, so that a pause in traffic does not undo its placement.

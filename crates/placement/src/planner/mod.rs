@@ -15,12 +15,12 @@ mod repair;
 mod replicas;
 mod splits;
 
-use zonemeta_protocol::PlannedChange;
+use zonemeta_protocol::{ChangeReason, PlannedChange};
 
 pub use blockers::find_blockers;
 
-use crate::PlannerInput;
-use cluster::Cluster;
+use crate::{NodeHealth, PlannerInput};
+use cluster::{Cluster, ZONE_SETTLING_DELAY};
 use leader_loads::LeaderLoads;
 use plan::Plan;
 use replicas::Replicas;
@@ -51,6 +51,20 @@ pub fn plan_changes(input: &PlannerInput) -> Vec<PlannedChange> {
         }
     }
     plan.into_changes()
+}
+
+/// Returns the balancing moves that wait only for the end of `is_warming_up`, or of a zone's settling delay.
+pub fn plan_deferred_moves(mut input: PlannerInput) -> Vec<PlannedChange> {
+    let mut is_deferring = std::mem::take(&mut input.is_warming_up);
+    for node in input.nodes.values_mut() {
+        if matches!(node.health, NodeHealth::Recovered(duration) if duration < ZONE_SETTLING_DELAY) {
+            (node.health, is_deferring) = (NodeHealth::Recovered(ZONE_SETTLING_DELAY), true);
+        }
+    }
+    let mut changes = if is_deferring { plan_changes(&input) } else { Vec::new() };
+    changes
+        .retain(|change| matches!(change.reason, ChangeReason::ReplicaBalance | ChangeReason::DiskBalance));
+    changes
 }
 
 /// The convex cost of `value` outside `low..=high`. Values inside cost nothing, so noise there moves nothing.
