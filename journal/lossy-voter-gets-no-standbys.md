@@ -18,6 +18,13 @@ the conditions for removing standbys are unchanged, and so is the downtime of a 
 **Result.** All 36 shards had standbys in four runs with the size limit and three with 60% loss. All were writable 1.1, 1.2, 7.7 and 7.8 s after the
 kill with the size limit, and within 1.1 s with the loss. The two long delays were not investigated.
 
-**Remaining.** `status` shows the zone's nodes as live, and their `/health` is 200. A shard that has had no large append has a current voter there, and no standbys.
+**Splits.** The tester then found a split's child without standbys after 31 s. A down node's last heartbeat dates its failure for every leader, but a lossy
+voter's downtime restarted in the child. The child's first leader now continues the parent's downtimes. With eight splits 11 s into the fault, 36 of 44 shards
+had standbys 10 s later and three stayed unwritable after the kill; now all 44 have them, in two runs.
 
-**Test.** `survive_second_failure_while_lossy_voter_receives_no_entries`.
+**A cut link.** Before the fix, the tester once saw shards without a leader for 21 s when the link between the other two voters was cut as well. In 20 such cuts
+after it, at 60% loss, no shard was unwritable. In 15 of them, a call through one of the link's two ends failed after 5 s.
+
+**Remaining.** A change of leader restarts a lossy voter's downtime. `status` shows the zone's nodes as live, and their `/health` is 200. A shard that has had no large append has a current voter there, and no standbys.
+
+**Tests.** `survive_second_failure_while_lossy_voter_receives_no_entries` and `continue_downtime_of_lossy_voter_in_child_of_split`.

@@ -482,3 +482,18 @@ fn survive_second_failure_while_lossy_voter_receives_no_entries() {
         assert_recovery_without_standbys(&mut cluster);
     }
 }
+
+#[test]
+fn continue_downtime_of_lossy_voter_in_child_of_split() {
+    let (mut cluster, [leader, follower, lossy]) =
+        Cluster::start_with(0, |settings| settings.replication.standby_delay = 9 * SECOND);
+    [leader, follower].into_iter().for_each(|node_id| _ = cluster.add_node(node_id));
+    make_node_lossy(&mut cluster, lossy);
+    cluster.network.hold_packets(move |header| header.to == lossy && header.shard_id.is_some());
+    cluster.put_values_on_both_sides(1);
+    cluster.run_for(7 * SECOND);
+    cluster.split_shard();
+    cluster.run_for(6 * SECOND);
+    let standby_counts = [SHARD, CHILD].map(|id| cluster.find_replica(leader, id).unwrap().standbys.len());
+    assert_eq!(standby_counts, [2, 2]);
+}

@@ -108,6 +108,8 @@ pub struct Replica {
     election: Election,
     /// Present exactly while `raft` has the leader role.
     leadership: Option<Leadership>,
+    /// The term of the first election after a split, and the timers that this replica continues if it wins that term.
+    parent_timers: Option<(u64, standby_membership::StandbyTimers)>,
     snapshot_receiver: Option<SnapshotReceiver>,
     snapshot_failures: snapshot_space::SnapshotFailures,
     /// Also one that was refused. `None` once a peer has asked for rows since.
@@ -144,6 +146,7 @@ impl Replica {
             unsynced: VecDeque::new(),
             election: Election::default(),
             leadership: None,
+            parent_timers: None,
             snapshot_receiver: None,
             snapshot_failures: Default::default(),
             latest_offer: None,
@@ -330,7 +333,12 @@ impl Replica {
                 tracing::debug!(shard_id, term, "became leader");
                 context.election_count += 1;
                 self.election = Election::default();
-                self.leadership = Some(Leadership::new(term, context.now.monotonic));
+                let leadership = self.leadership.insert(Leadership::new(term, context.now.monotonic));
+                if let Some((first_term, timers)) = self.parent_timers.take()
+                    && first_term == term
+                {
+                    leadership.standby_timers = timers;
+                }
                 self.update_followers(context);
             }
             (true, true) => self.leadership.iter().for_each(|leadership| leadership.assert_term(term)),

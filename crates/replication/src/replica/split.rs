@@ -16,6 +16,7 @@ use zonemeta_storage::{StorageResult, WriteBatch, WriteBatchBuilder};
 
 use super::Replica;
 use super::creation::HeaderState;
+use super::standby_membership::StandbyTimers;
 use crate::change_history::{ChangeHistory, RowState};
 use crate::command::Command;
 use crate::log_record::{EntryId, VoteState};
@@ -29,13 +30,14 @@ pub struct ChildReplica {
     pub parent_id: ShardId,
     /// The log write of the parent's worker that must be synced before the child starts.
     pub write_number: u64,
-    is_parent_leader: bool,
+    /// Present if the parent leads.
+    parent_timers: Option<StandbyTimers>,
 }
 
 impl ChildReplica {
     pub(super) fn new(header: ReplicaHeader, applied: AppliedState, parent_id: ShardId) -> ChildReplica {
         let recovered = RecoveredReplica::new(header, applied, VoteState::default(), LogStore::default());
-        ChildReplica { recovered, parent_id, write_number: 0, is_parent_leader: false }
+        ChildReplica { recovered, parent_id, write_number: 0, parent_timers: None }
     }
 
     pub(super) fn with_history(mut self, history: ChangeHistory) -> ChildReplica {
@@ -53,8 +55,12 @@ impl ChildReplica {
         if replica.header.is_installing {
             replica.header_state = HeaderState::Unflushed;
         }
-        if self.is_parent_leader && replica.raft.is_voter() && replica.is_current(context) {
+        if let Some(timers) = self.parent_timers
+            && replica.raft.is_voter()
+            && replica.is_current(context)
+        {
             replica.raft.start_election();
+            replica.parent_timers = Some((replica.raft.get_term(), timers));
             replica.delay_campaign(context);
         }
         replica
@@ -149,7 +155,10 @@ impl Replica {
             ranges.insert(child_id, header.descriptor.range.clone());
             context.children.push_back(ChildReplica {
                 write_number: context.log_write_number,
-                is_parent_leader: self.leadership.is_some(),
+                parent_timers: self
+                    .leadership
+                    .as_ref()
+                    .map(|leadership| leadership.standby_timers.copy_downtimes()),
                 ..ChildReplica::new(header, applied, parent_id).with_history(history)
             });
         }

@@ -42,6 +42,13 @@ pub(super) struct StandbyTimers {
     refused_at: BTreeMap<NodeId, MonotonicTime>,
 }
 
+impl StandbyTimers {
+    /// The child of a split has the same replica IDs. No heartbeat would tell it when a lossy voter's downtime began.
+    pub fn copy_downtimes(&self) -> StandbyTimers {
+        StandbyTimers { downtimes: self.downtimes.clone(), ..StandbyTimers::default() }
+    }
+}
+
 impl Replica {
     fn find_downtime(&self, member: &Member) -> Option<Downtime> {
         self.leadership.as_ref()?.standby_timers.downtimes.get(&member.id).copied()
