@@ -7,7 +7,7 @@ use http::{HeaderMap, header};
 use s3s::dto::{self, *};
 use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use zonemeta_protocol::limits::{MAX_BATCH_ITEMS, validate_range};
-use zonemeta_protocol::{ErrorCode, ListObjects, ListVersions, Mutation, Record};
+use zonemeta_protocol::{ErrorCode, Mutation, Record};
 
 use crate::body::{ExpectedChecksums, store_body};
 use crate::conditions::{ReadConditions, WriteCondition, is_range_current};
@@ -216,30 +216,6 @@ impl Gateway {
         })
     }
 
-    /// Only a listing tells a marker from an absent version. It may scan every stripe, so a get first rules out a record.
-    async fn is_delete_marker(&self, bucket: &str, key: &str, version: u64) -> S3Result<bool> {
-        match self.client.get_version(bucket, key, version).await {
-            Err(error) if error.code == ErrorCode::NoSuchKey => {}
-            result => return result.map(|_| false).map_err(convert_error),
-        }
-        let (bucket, prefix, start_after) = (bucket.to_owned(), key.to_owned(), key.to_owned());
-        let mut request = ListVersions {
-            listing: ListObjects { bucket, prefix, start_after, max_keys: Some(1), ..Default::default() },
-            start_after_version: Some(version + 1),
-            include_content: false,
-        };
-        loop {
-            let page = self.client.list_versions(request.clone()).await.map_err(convert_error)?;
-            match (page.versions.first(), page.next_continuation_token) {
-                (Some(first), _) => {
-                    return Ok(first.is_delete_marker && first.key == key && first.record.version == version);
-                }
-                (None, None) => return Ok(false),
-                (None, token) => request.listing.continuation_token = token,
-            }
-        }
-    }
-
     /// Deletes no bytes: zonemeta lists them as garbage after the grace period.
     async fn delete_key(
         &self,
@@ -259,14 +235,10 @@ impl Gateway {
                 "a delete takes either a version ID or a condition on the ETag"
             ));
         }
-        let is_marker = match version {
-            Some(version) if is_versioned => self.is_delete_marker(bucket, &object.key, version).await?,
-            _ => is_versioned,
-        };
         let target = self.build_target(bucket, &object.key, condition).await?;
         let mutation = version.map_or(Mutation::Delete, |version| Mutation::DeleteVersion { version });
         let new_version = self.committer.commit_write(target, mutation, None).await?;
-        let marker_id = format_version_id(version.unwrap_or(new_version), is_marker);
+        let marker_id = format_version_id(new_version, is_versioned && version.is_none());
         Ok(DeletedObject {
             key: Some(object.key),
             version_id: object.version_id,
