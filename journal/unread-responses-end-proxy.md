@@ -11,6 +11,6 @@ unsent, so callers that read are still served. Beyond twice the budget, every re
 
 **Result.** In the same cgroup the proxy peaked at 108 MiB, and served 100 of another caller's 100 gets of that record.
 
-**Cost.** Enough stalled connections deny large reads to the others until they are closed. The budget has no upper bound, so a proxy with much memory behaves as before.
+**Cost.** Enough stalled connections deny large reads to the others until they are [closed](stalled-callers-deny-proxy-reads.md). The budget has no upper bound, so a proxy with much memory behaves as before.
 
 **Tests.** `bound_the_unwritten_bytes_of_all_queues_of_a_budget`, `release_the_budget_of_written_frames`.

@@ -1,6 +1,8 @@
 //! A queue of encoded frames, bounded in bytes, and the task that writes it to a socket.
 
 use std::convert::Infallible;
+use std::io;
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -15,11 +17,14 @@ use crate::{FRAME_HEADER_BYTES, TransportError};
 
 /// The part of each queue that a [`QueueBudget`] does not count, so that short queues write to no shared cache line.
 const UNCOUNTED_BYTES: usize = 16 << 10;
+/// While its budget is nearly exhausted, a queue that counts toward it is closed after this long without progress.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Bounds the unwritten bytes of several queues together.
 ///
 /// From `limit_bytes` on, the capacity of each is 16 KiB, so that a queue whose consumer keeps up still takes a message
-/// of any size. From twice `limit_bytes` on, no queue takes a message above 16 KiB.
+/// of any size. From twice `limit_bytes` on, no queue takes a message above 16 KiB. From three quarters of
+/// `limit_bytes` on, the writer of a stalled queue fails, so that those limits do not last.
 pub struct QueueBudget {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
@@ -40,6 +45,10 @@ impl QueueBudget {
             space_freed: Notify::new(),
         });
         (FrameSender(queue.clone()), FrameWriter(queue))
+    }
+
+    fn is_nearly_exhausted(&self) -> bool {
+        self.used_bytes.load(Ordering::Relaxed) >= self.limit_bytes / 4 * 3
     }
 
     fn has_reached_limit(&self, limit_factor: usize) -> bool {
@@ -201,9 +210,30 @@ impl FrameWriter {
         }
     }
 
-    async fn write_buffer(&self, sink: &mut (impl AsyncWrite + Unpin), buffer: &[u8]) -> std::io::Result<()> {
-        sink.write_all(buffer).await?;
-        sink.flush().await?;
+    /// Returns the result of `write`, or `TimedOut` as [`STALL_TIMEOUT`] describes.
+    async fn wait_for_progress<T>(&self, write: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let mut write = pin!(write);
+        loop {
+            if let Ok(result) = tokio::time::timeout(STALL_TIMEOUT, &mut write).await {
+                return result;
+            } else if self.0.budget.is_nearly_exhausted() && self.0.state.lock().unwrap().counted_bytes > 0 {
+                return Err(io::Error::new(
+                    io::ErrorKind::TimedOut,
+                    "the remote process has stopped reading",
+                ));
+            }
+        }
+    }
+
+    async fn write_buffer(&self, sink: &mut (impl AsyncWrite + Unpin), buffer: &[u8]) -> io::Result<()> {
+        let mut remainder = buffer;
+        while !remainder.is_empty() {
+            match self.wait_for_progress(sink.write(remainder)).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written_bytes => remainder = &remainder[written_bytes..],
+            }
+        }
+        self.wait_for_progress(sink.flush()).await?;
         let mut state = self.0.state.lock().unwrap();
         state.taken_bytes -= buffer.len();
         self.0.update_budget(&mut state);

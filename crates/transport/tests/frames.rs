@@ -215,3 +215,24 @@ async fn release_the_budget_of_written_frames() {
     sender.wait_for_capacity().await.unwrap();
     sender.send_message(&message).unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn close_stalled_queue_only_while_its_budget_is_nearly_exhausted() {
+    for (size_kib, is_stalled, is_closed) in [(800, true, true), (700, true, false), (800, false, false)] {
+        let budget = QueueBudget::new(1 << 20);
+        let [(sender, mut source), (short_sender, _short_source)] = [size_kib, 8].map(|size_kib| {
+            let ((sender, writer), (sink, source)) = (budget.create_queue(usize::MAX), duplex(1 << 10));
+            sender.send_message(&"x".repeat(size_kib << 10)).unwrap();
+            tokio::spawn(writer.write_frames(sink));
+            (sender, source)
+        });
+        for _ in 0..5 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            if !is_stalled {
+                source.read_exact(&mut [0; 1 << 10]).await.unwrap();
+            }
+        }
+        assert_eq!(sender.is_closed(), is_closed, "size_kib={size_kib}, is_stalled={is_stalled}");
+        assert!(!short_sender.is_closed());
+    }
+}
