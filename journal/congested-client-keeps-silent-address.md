@@ -15,3 +15,6 @@ Now only a call that has lost a copy counts.
 **Cost.** Under congestion, a response that takes over 5 s to arrive can be interrupted once. An interrupted call still keeps its next connection for up to 15 s.
 
 **Tests.** `leave_second_silent_address_under_congestion`, the test after it, and `leave_silent_address_after_its_name_gains_another`.
+
+**Still open.** A second proxy that goes silent before it answers a repeated call looks like one that sends a large response. The client stays for that call's timeout, from 5 to 15 s.
+`known_issue_stay_at_second_silent_address_with_repeated_call` shows that.

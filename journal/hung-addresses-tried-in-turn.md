@@ -12,3 +12,5 @@ After one failure the resolver's order still applies, so that clients do not all
 **Cost.** The resolver's preference is overridden for 30 s. Zones that share one subnet gain nothing.
 
 **Tests.** `leave_subnet_after_two_addresses_complete_no_handshake` and `test_leave_a_subnet_after_two_of_its_addresses_fail`.
+
+**Still open.** Where no prefix tells hung addresses from healthy ones, each still costs a timeout. Six take the Rust client 20 s in virtual time, in `known_issue_try_hung_addresses_of_one_subnet_in_turn`.

@@ -9,6 +9,9 @@
 **Fix.** A seed's dial that completes no handshake within 3 s changes the address too. The tester's commands then succeeded in 3.7 to 4.7 s on a busy machine.
 A seed's connection stays after its handshake, because a large page of the map could otherwise never arrive.
 
-**Cost.** If a seed's name has several addresses, its handshake must complete within 3 s. Little of a command's default timeout remains after a hung address.
+**Cost.** If a seed's name has several addresses, a handshake of over 3 s [takes further dials](slow-handshake-never-completes.md). Little of a command's default timeout remains after a hung address.
 
 **Tests.** `leave_hung_address_of_one_name_before_first_answer` and `keep_address_of_seed_during_slow_first_page`.
+
+**Still open.** The client has one dial per endpoint at a time, so two hung addresses take 8.8 s in virtual time, beyond the default timeout of 5 s.
+`known_issue_exceed_first_timeout_at_two_hung_addresses_of_one_name` shows that.

@@ -114,7 +114,8 @@ impl Router {
     }
 
     /// Call when `proxy` refuses or lets an operation time out. The changes back off, in case all proxies fail.
-    pub(super) fn change_proxy_address(&mut self, proxy: PeerIndex) {
+    /// Without `is_refusal` no command is interrupted, because an unavailable shard causes timeouts at a healthy proxy.
+    pub(super) fn change_proxy_address(&mut self, proxy: PeerIndex, is_refusal: bool) {
         let now = self.get_time();
         let (failing_since, due_at) = (self.peers[proxy].address_change_times)
             .filter(|&(_, due_at)| now < due_at + MAX_ADDRESS_CHANGE_INTERVAL)
@@ -123,7 +124,7 @@ impl Router {
             return;
         }
         let interval = ((now - failing_since) / 2).clamp(MIN_ROUND_INTERVAL, MAX_ADDRESS_CHANGE_INTERVAL);
-        let can_repeat = self.can_repeat_calls(proxy, failing_since);
+        let can_repeat = self.can_repeat_calls(proxy, if is_refusal { failing_since } else { now });
         let due_at = now + if can_repeat { interval } else { MIN_ROUND_INTERVAL };
         self.peers[proxy].address_change_times = Some((failing_since, due_at));
         if can_repeat {
@@ -144,6 +145,20 @@ impl Router {
         {
             self.peers[proxy].next_silence_change_at = now + SILENCE_CHANGE_INTERVAL;
             self.request_address_change(proxy);
+        }
+    }
+
+    /// Call when a dial has been silent for a multiple of `reconnect_after`. From the third on, each dial of a seed
+    /// lasts longer than the previous one, so that a slow handshake completes.
+    pub(super) fn change_dial_address(&mut self, peer: PeerIndex) {
+        let now = self.get_time();
+        let dial_duration = now - self.peers[peer].silent_since.unwrap_or(now);
+        let min_duration = self.peers[peer].min_dial_duration;
+        if self.is_proxied() {
+            self.request_address_change(peer);
+        } else if dial_duration >= min_duration {
+            self.peers[peer].min_dial_duration = (2 * min_duration).max(dial_duration * 5 / 6);
+            self.request_address_change(peer);
         }
     }
 
@@ -196,7 +211,7 @@ impl Router {
             // A change of the address repeats all calls in progress, so a rejection for overload must cause none.
             let timeout = self.calls[copy.call].options.timeout;
             if self.get_time() - copy.sent_at >= timeout / 2 && !self.core_context.window.is_congested() {
-                self.change_proxy_address(copy.peer);
+                self.change_proxy_address(copy.peer, false);
             }
         }
     }

@@ -79,7 +79,7 @@ impl Router {
             (None, _) => {}
         }
         if is_refusal {
-            self.change_proxy_address(peer);
+            self.change_proxy_address(peer, true);
         }
         self.resume_peer_waiters(peer);
     }
@@ -136,7 +136,7 @@ impl Router {
             Some(Escalation::Ping)
                 if self.peers[peer].suspect_since.is_some() && self.peers[peer].established_at.is_none() =>
             {
-                self.request_address_change(peer)
+                self.change_dial_address(peer)
             }
             None if self.is_address_change_overdue(peer) => self.change_silent_proxy_address(peer),
             None | Some(Escalation::Ping) => {}

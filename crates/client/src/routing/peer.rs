@@ -44,6 +44,8 @@ pub(super) struct Peer {
     pub address_change_times: Option<(MonotonicTime, MonotonicTime)>,
     /// For a proxy: when its suspicion may next change its IP address under congestion, or interrupt a call again.
     pub next_silence_change_at: MonotonicTime,
+    /// For a seed: how long a dial must be silent before it changes its IP address. Zero after an answer.
+    pub min_dial_duration: Duration,
     pub outstanding_count: u32,
     /// Set while an answer is due: when the peer last answered, or when the wait began.
     pub silent_since: Option<MonotonicTime>,

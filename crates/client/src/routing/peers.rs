@@ -312,7 +312,7 @@ impl Peers {
         let zone = &mut self.zones[peer.zone_index];
         (zone.failure_count, zone.answered_at) = (0, now);
         if peer.established_at.is_none() {
-            peer.established_at = Some(now);
+            (peer.established_at, peer.min_dial_duration) = (Some(now), Duration::ZERO);
             zone.finish_dial(index);
         }
         if peer.suspect_since.take().is_some() {

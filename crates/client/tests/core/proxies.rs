@@ -1,5 +1,6 @@
 //! Failover between proxies. Proxy `n` appears as node `n`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::harness::*;
@@ -472,4 +473,104 @@ fn leave_second_cut_off_address_despite_interrupted_command() {
     }
     harness.advance_time(5_200);
     assert_eq!(harness.resolved_proxies[0], 3);
+}
+
+fn create_client_of_name(address_count: u16) -> Harness {
+    let mut harness = Harness::new_cold(CoreSettings::new(vec!["endpoint:1".into()]));
+    harness.resolved_proxies.extend(1..=address_count);
+    harness
+}
+
+/// Returns the time until a dial has lasted `handshake_ms`, or `None` if none does within a minute.
+fn measure_connect_ms(harness: &mut Harness, handshake_ms: u64) -> Option<u64> {
+    harness.silent_nodes.extend(1..=3);
+    harness.hung_handshakes.extend(1..=3);
+    harness.submit_with_options(build_get(), Options::with_timeout(Duration::from_secs(60)));
+    let mut dial_times_ms = BTreeMap::new();
+    (0..60_000).find(|&elapsed_ms| {
+        harness.advance_time(1);
+        harness.connections.last_key_value().is_some_and(|(&connection, &proxy)| {
+            proxy == harness.resolved_proxies[0]
+                && elapsed_ms - *dial_times_ms.entry(connection).or_insert(elapsed_ms) >= handshake_ms
+        })
+    })
+}
+
+#[test]
+fn complete_slow_handshake_with_seed_of_one_name() {
+    for (handshake_ms, max_connect_ms) in [(4_000, 14_000), (10_000, 28_000)] {
+        let connect_ms = measure_connect_ms(&mut create_client_of_name(3), handshake_ms);
+        assert!(
+            connect_ms.is_some_and(|connect_ms| connect_ms <= max_connect_ms),
+            "connect_ms is {connect_ms:?}; expected at most {max_connect_ms}"
+        );
+    }
+}
+
+/// journal/slow-handshake-never-completes.md has the cause.
+#[test]
+#[should_panic(expected = "no dial lasts 4 s")]
+fn known_issue_interrupt_every_slow_handshake_with_known_proxies_of_one_name() {
+    measure_connect_ms(&mut connect_name(&[]), 4_000).expect("no dial lasts 4 s");
+}
+
+/// Returns the time until the client sends a request to the address after the first `hung_count`.
+fn measure_hung_address_delay_ms(mut harness: Harness, hung_count: u16) -> u64 {
+    harness.silent_nodes.extend(1..=hung_count);
+    harness.hung_handshakes.extend(1..=hung_count);
+    let started_at_ms = harness.now_ms;
+    harness.submit_with_options(build_get(), Options::with_timeout(Duration::from_secs(60)));
+    let sent = std::iter::from_fn(|| harness.wait_for_request()).find(|sent| sent.node > hung_count);
+    sent.expect("the healthy address is dialed").sent_at_ms - started_at_ms
+}
+
+/// journal/new-client-stays-at-hung-address.md has the cause.
+#[test]
+#[should_panic(expected = "expected under the default timeout")]
+fn known_issue_exceed_first_timeout_at_two_hung_addresses_of_one_name() {
+    let delay_ms = measure_hung_address_delay_ms(create_client_of_name(3), 2);
+    assert!(delay_ms < 5_000, "delay_ms is {delay_ms}; expected under the default timeout");
+}
+
+/// journal/hung-addresses-tried-in-turn.md has the cause. Like the connector, the harness cannot tell which are hung.
+#[test]
+#[should_panic(expected = "expected under 10000")]
+fn known_issue_try_hung_addresses_of_one_subnet_in_turn() {
+    let mut harness = connect_proxies(1);
+    harness.resolved_proxies.extend(1..=18);
+    let delay_ms = measure_hung_address_delay_ms(harness, 6);
+    assert!(delay_ms < 10_000, "delay_ms is {delay_ms}; expected under 10000");
+}
+
+/// journal/congested-client-keeps-silent-address.md has the cause.
+#[test]
+#[should_panic(expected = "the client stays at the second proxy")]
+fn known_issue_stay_at_second_silent_address_with_repeated_call() {
+    let mut harness = connect_name(&[]);
+    harness.submit_with_options(build_get(), Options::with_timeout(Duration::from_secs(60)));
+    harness.take_request(1);
+    harness.silent_nodes.insert(1);
+    assert_eq!(harness.wait_for_request().expect("the get is repeated").node, 2);
+    harness.silent_nodes.insert(2);
+    harness.advance_time(10_000);
+    assert_eq!(harness.resolved_proxies[0], 3, "the client stays at the second proxy");
+}
+
+#[test]
+fn keep_connection_of_command_while_operations_time_out_at_healthy_proxies() {
+    let mut harness = connect_name(&[]);
+    harness.submit_with_options(Operation::GetStatus, Options::with_timeout(Duration::from_secs(60)));
+    harness.take_request(1);
+    for _ in 0..5 {
+        harness.submit_with_options(build_get(), Options::with_timeout(Duration::from_secs(2)));
+        let sent = harness.take_request(1);
+        harness.advance_time(1_900);
+        let error = Error::new(ErrorCode::RetryLater, "no node serves the shard");
+        let response = Response::new(sent.request.id, Ok(Reply::Executed(Box::new(Err(error)))));
+        let response = Response { service_time_ms: 1_900, ..response };
+        harness.core.handle_response(harness.get_now(), sent.connection, response);
+        harness.drain_effects();
+        assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+        assert_eq!(harness.resolved_proxies[0], 1, "the command is interrupted");
+    }
 }
