@@ -39,3 +39,4 @@ At version 5, neither can a controller's leader that the voter reaches only thro
 
 **Tests.** `block_drain_despite_standbys_while_another_voter_reports_damage`, `report_damaged_voter_until_its_repair`,
 `send_damage_report_to_no_node_of_version_5` and `relay_damage_report_only_from_version_6`. Each fails without its change.
+`known_issue_ignore_relayed_damage_report_at_cluster_version_5` and `known_issue_report_no_damage_to_controller_of_version_5` show the reports that do not arrive.

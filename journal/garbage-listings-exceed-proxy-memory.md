@@ -22,3 +22,4 @@ The first entry always stays, and visits the later buckets in smaller groups.
 **Limits.** A proxy charges no native operation for the locations in its result, which can take 4 MiB per page. The last row shows that.
 
 **Tests.** `keep_garbage_listings_of_recreated_bucket_within_charged_memory` and `list_every_entry_in_short_pages_while_other_listings_hold_the_shared_memory`.
+`known_issue_exceed_charged_memory_with_locations_in_garbage_listings` shows the limit: a client that admits 8 MiB holds 40 MiB of locations.

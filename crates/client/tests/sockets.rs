@@ -282,6 +282,15 @@ async fn send_old_rows_order_to_no_node_of_version_5() {
     assert!(error.message.contains("wire_version is 5"), "{error}");
 }
 
+/// journal/drain-ignores-damaged-voter.md has the cause.
+#[tokio::test]
+#[should_panic(expected = "wire_version is 5")]
+async fn known_issue_report_no_damage_to_controller_of_version_5() {
+    let client = Client::new(start_nodes(&[Behavior::ServeVersion5]).await).unwrap();
+    let report = ControlRequest::ReportDamage { node_id: NodeId(2), shard_ids: vec![ShardId(1)] };
+    client.execute(report.into(), OPTIONS).await.unwrap();
+}
+
 #[tokio::test]
 async fn delay_requests_to_other_zones() {
     let zone_round_trip = Duration::from_millis(30);

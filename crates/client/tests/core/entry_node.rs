@@ -15,7 +15,7 @@ const FAILURE_TIME_MS: u64 = 7000;
 
 /// Reads the shards in shuffled rounds, one per `gap_ms`. Any live node answers for any shard, after a delay in
 /// `delays_ms`. Returns the time from the zone's failure until each shard has answered a later request.
-fn measure_failover_ms(seed: u64, gap_ms: u64, delays_ms: Range<u64>) -> u64 {
+fn measure_failover_ms(seed: u64, gap_ms: u64, delays_ms: Range<u64>, options: Options) -> u64 {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let (mut harness, map) =
         (Harness::new_cold(build_settings()), Arc::new(build_large_map(SHARD_COUNT as u16)));
@@ -31,7 +31,7 @@ fn measure_failover_ms(seed: u64, gap_ms: u64, delays_ms: Range<u64>) -> u64 {
             slots.shuffle(&mut random);
         }
         if let Some(slot) = slots.pop_if(|_| now_ms.is_multiple_of(gap_ms)) {
-            harness.submit_with_options(build_slot_read(slot), build_options(250, 3, RetryPolicy::Immediate));
+            harness.submit_with_options(build_slot_read(slot), options);
         }
         while let Some(sent) = harness.requests.pop_front() {
             let delay_ms = if now_ms < DELAY_START_MS { 1 } else { random.random_range(delays_ms.clone()) };
@@ -58,10 +58,19 @@ fn measure_failover_ms(seed: u64, gap_ms: u64, delays_ms: Range<u64>) -> u64 {
 /// The failed entry node takes 5 s to become suspect, so the zone's other nodes must not take as long again.
 #[test]
 fn reach_all_shards_within_10_s_after_the_zone_of_the_entry_node_fails() {
+    let options = build_options(250, 3, RetryPolicy::Immediate);
     for (gap_ms, delays_ms) in [(5, 30..80), (20, 60..150), (100, 150..240)] {
         for seed in 0..100 {
-            let failover_ms = measure_failover_ms(seed, gap_ms, delays_ms.clone());
+            let failover_ms = measure_failover_ms(seed, gap_ms, delays_ms.clone(), options);
             assert!(failover_ms < 10_000, "failover_ms is {failover_ms} for seed {seed} and gap_ms {gap_ms}");
         }
     }
+}
+
+/// journal/varying-delay-closes-window.md has the cause.
+#[test]
+#[should_panic(expected = "expected under 10000")]
+fn known_issue_reach_shards_rarely_under_lasting_variable_delay() {
+    let failover_ms = (0..10).map(|seed| measure_failover_ms(seed, 20, 60..240, Options::default())).max();
+    assert!(failover_ms < Some(10_000), "failover_ms is {failover_ms:?}; expected under 10000");
 }

@@ -152,3 +152,36 @@ fn list_every_entry_in_short_pages_while_other_listings_hold_the_shared_memory()
     scan_garbage_page(&mut harness, None);
     assert_eq!(filter_garbage_page(&mut harness).entries.len(), 7);
 }
+
+/// Each listing holds the entries of one stripe, and waits for the other. journal/garbage-listings-exceed-proxy-memory.md has the cause.
+#[test]
+#[should_panic(expected = "exceeds max_outstanding_bytes")]
+fn known_issue_exceed_charged_memory_with_locations_in_garbage_listings() {
+    let max_outstanding_bytes = 8 << 20;
+    let settings = CoreSettings { max_outstanding_bytes, ..build_settings() };
+    let mut harness = Harness::new_warm(settings, build_entry(&[], Some(1)));
+    let locations = vec![Location::default(); 1000];
+    let entries = Vec::from_iter((10..50).map(|index| ListEntry::Garbage {
+        key: format!("key-{index}"),
+        uuid: Uuid::nil(),
+        locations: locations.clone(),
+    }));
+    let mut held_bytes = 0;
+    for _ in 0..12 {
+        harness
+            .submit(Operation::ListGarbage(ListGarbage { bucket: BUCKET.into(), ..ListGarbage::default() }));
+        if !harness.results.is_empty() {
+            break;
+        }
+        harness.answer_get_bucket(build_entry(&[], Some(1)));
+        let sent = harness.take_any_request();
+        let ShardRequest::Scan(scan) = sent.get_shard_request().clone() else { panic!("expected a scan") };
+        let response =
+            ScanResponse { entries: entries.clone(), reached: scan.range.end, is_size_limited: false };
+        harness.answer(&sent, Ok(Reply::Scan(response)));
+        harness.requests.clear();
+        harness.assert_idle();
+        held_bytes += entries.len() * size_of_val(&locations[..]);
+    }
+    assert!(held_bytes <= max_outstanding_bytes, "held_bytes={held_bytes} exceeds max_outstanding_bytes");
+}

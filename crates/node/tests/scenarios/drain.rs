@@ -115,6 +115,19 @@ fn relay_damage_report_only_from_version_6() {
     }
 }
 
+/// journal/drain-ignores-damaged-voter.md has the cause.
+#[test]
+#[should_panic(expected = "the controller's leader receives no damage report")]
+fn known_issue_ignore_relayed_damage_report_at_cluster_version_5() {
+    let (mut cluster, _) =
+        Cluster::start_with(0, |settings| settings.initial_cluster_version = VERSION_6 - 1);
+    let leader = cluster.find_leader(ShardId::CONTROLLER).unwrap();
+    let followers = Vec::from_iter(NODE_IDS.into_iter().filter(|&node_id| node_id != leader));
+    let report = ControlRequest::ReportDamage { node_id: followers[0], shard_ids: vec![SHARD] };
+    let body = RequestBody::Relay(ShardId::CONTROLLER, ShardRequest::Control(report).into());
+    cluster.call_worker(followers[1], body).expect("the controller's leader receives no damage report");
+}
+
 #[test]
 #[should_panic(expected = "exceeds the default timeout")]
 fn known_issue_exceed_default_timeout_during_drain_when_every_sync_takes_700_ms() {
