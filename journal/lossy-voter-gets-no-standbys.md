@@ -23,7 +23,7 @@ voter's downtime restarted in the child. The child's first leader now continues 
 had standbys 10 s later and three stayed unwritable after the kill; now all 44 have them, in two runs.
 
 **A cut link.** Before the fix, the tester once saw shards without a leader for 21 s when the link between the other two voters was cut as well. In 20 such cuts
-after it, at 60% loss, no shard was unwritable. In 15 of them, a call through one of the link's two ends failed after 5 s.
+after it, at 60% loss, no shard was unwritable. In 15 of them, a call through one of the link's two ends [failed after 5 s](lossy-voter-prevents-relay.md).
 
 **Remaining.** A change of leader restarts a lossy voter's downtime. `status` shows the zone's nodes as live, and their `/health` is 200. A shard that has had no large append has a current voter there, and no standbys.
 

@@ -172,8 +172,9 @@ impl Worker {
             if descriptor.id != shard_id || !descriptor.nodes.contains(&sender) {
                 return None;
             }
-            let mut voters = descriptor.nodes.iter().filter(|&&node_id| node_id != sender);
-            return build_target(voters.find_map(find_live_peer)?.node_id, true);
+            let voters =
+                descriptor.nodes.iter().filter(|&&node_id| node_id != sender).filter_map(find_live_peer);
+            return build_target(voters.min_by_key(|peer| peer.is_lossy)?.node_id, true);
         }
         if !may_be_indirect {
             return None;

@@ -5,7 +5,8 @@ use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
 use crate::moves::move_to_new_node;
-use crate::standbys::{Outage, start_with_standbys};
+use crate::slow_networks::lose_heartbeats;
+use crate::standbys::{Outage, start_with_standbys, wait_for_standbys};
 
 fn build_relayed_put(cluster: &mut Cluster, value: u64) -> RequestBody {
     RequestBody::Relay(SHARD, ShardRequest::Write(cluster.build_put(SHARD, "key", value)).into())
@@ -157,4 +158,28 @@ fn relay_through_follower_whose_engine_accepts_no_write() {
         Err(Rejection::NotLeader { leader: Some(leader) })
     );
     assert_eq!(cluster.call_worker(third, RequestBody::Relay(SHARD, get.into())), Ok(Reply::Record(None)));
+}
+
+#[test]
+fn relay_through_standby_while_third_voter_is_lossy() {
+    for lossy_index in [0, 2] {
+        let (mut cluster, nodes) =
+            Cluster::start_with(0, |settings| settings.replication.standby_delay = 3 * SECOND);
+        let [lossy, first, second] = [0, 1, 2].map(|offset| nodes[(lossy_index + offset) % 3]);
+        let standbys = [first, second].map(|node_id| cluster.add_node(node_id));
+        lose_heartbeats(&mut cluster, 0.2, move |header| header.has_endpoint(lossy));
+        cluster.run_for(5 * SECOND);
+        cluster.network.hold_packets(move |header| {
+            header.to == lossy && [Kind::Append, Kind::Relay].contains(&header.kind)
+        });
+        cluster.put_value(SHARD, "key", 1);
+        wait_for_standbys(&mut cluster, standbys.into());
+        cluster.network.cut_link(first, second);
+        cluster.run_for(5 * SECOND);
+        let entry_node = if cluster.find_leader(SHARD) == Some(first) { second } else { first };
+        let put = build_relayed_put(&mut cluster, 2);
+        let result = cluster.call_worker(entry_node, put);
+        assert!(matches!(result, Ok(Reply::Outcome(_))), "the request was not relayed: {result:?}");
+        assert_eq!(cluster.get_value(SHARD, "key"), Some(2));
+    }
 }

@@ -44,7 +44,10 @@ impl Replica {
             |peer: &PeerView| peer.is_live || context.now.monotonic - peer.heard_at < MIN_VOTER_SILENCE;
         let mut voters =
             self.get_descriptor().nodes.iter().filter_map(|&node_id| context.view.find_peer(node_id));
-        if voters.any(is_recently_live) || matches!(self.get_leader_hint(context), LeaderHint::Known(_)) {
+        // A lossy voter can be live, and still relay nothing.
+        if voters.any(|peer| is_recently_live(peer) && !peer.is_lossy)
+            || matches!(self.get_leader_hint(context), LeaderHint::Known(_))
+        {
             return None;
         }
         let members = self.header.membership.iter_quorum_members();
