@@ -30,6 +30,8 @@ use crate::system::resources::compute_frontend_share;
 /// An idle HTTP connection takes up to 30 KiB, so their number follows the memory limit too. At this ratio only HTTP/2,
 /// with many requests per connection, can reach the limit on requests.
 const REQUESTS_PER_HTTP_CONNECTION: usize = 2;
+/// The listeners share a thread with requests, so one round of its scheduler can take 100 ms.
+const ACCEPT_BATCH_SIZE: u32 = 32;
 
 pub(crate) struct FrontendSettings {
     /// Its credentials also authenticate callers.
@@ -120,7 +122,9 @@ impl Frontend {
             });
         };
         self.threads[0].runtime.spawn(async move {
-            accept_sockets(&listener, assign_socket).await.unwrap_or_else(|error| exit_with_error(error))
+            accept_sockets(&listener, ACCEPT_BATCH_SIZE, assign_socket)
+                .await
+                .unwrap_or_else(|error| exit_with_error(error))
         })
     }
 

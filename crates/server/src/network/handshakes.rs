@@ -64,7 +64,7 @@ pub(crate) fn start_handshake_thread() -> std::io::Result<Runtime> {
 pub(crate) async fn accept_connections(host: Arc<Host>, listener: TcpListener) -> anyhow::Result<()> {
     let client_limit = ConnectionLimit::new(host.process.max_client_count);
     let acceptor = Arc::new(Acceptor { host, client_limit, connection_counts: Mutex::default() });
-    accept_sockets(&listener, |socket| {
+    accept_sockets(&listener, 1, |socket| {
         let (acceptor, remote_address) = (acceptor.clone(), socket.remote_address);
         tokio::spawn(async move {
             if let Err(error) = acceptor.accept_connection(socket).await {

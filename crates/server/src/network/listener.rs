@@ -96,9 +96,11 @@ impl AcceptedSocket {
     }
 }
 
-/// Passes each new connection to `handle_socket`. Returns only if `listener` cannot be registered.
+/// Passes each new connection to `handle_socket`, and yields to the runtime after every `batch_size` of them. Returns only
+/// if `listener` cannot be registered.
 pub(crate) async fn accept_sockets(
     listener: &TcpListener,
+    batch_size: u32,
     mut handle_socket: impl FnMut(AcceptedSocket),
 ) -> anyhow::Result<()> {
     let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
@@ -110,9 +112,13 @@ pub(crate) async fn accept_sockets(
     let min_handshake_time =
         (MIN_HANDSHAKE_TIME * max_handshake_count / MAX_HANDSHAKE_COUNT).max(MIN_HANDSHAKE_TIME / 4);
     let log_limiter = LogLimiter::default();
+    let mut batch_index = 0;
     loop {
-        // Handshakes in progress advance before another starts, so that a burst completes in order of arrival.
-        tokio::task::yield_now().await;
+        // Handshakes in progress advance before others start, so that a burst completes in order of arrival.
+        if batch_index == 0 {
+            tokio::task::yield_now().await;
+        }
+        batch_index = (batch_index + 1) % batch_size;
         let accepted = listener.accept().await;
         match accepted.and_then(|(socket, remote_address)| Ok((socket.into_std()?, remote_address))) {
             // The kernel assigns the lowest free descriptor, so all lower ones are in use.
@@ -137,5 +143,32 @@ pub(crate) async fn accept_sockets(
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::pin::pin;
+    use std::task::Poll;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn accept_one_batch_of_connections_per_poll() {
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let sockets = Vec::from_iter((0..40).map(|_| TcpStream::connect(address).unwrap()));
+        let (accepted_count, mut max_batch_size) = (Cell::new(0), 0);
+        let mut acceptor =
+            pin!(accept_sockets(&listener, 8, |_| accepted_count.set(accepted_count.get() + 1)));
+        let poll_acceptor = |context: &mut std::task::Context| {
+            let previous_count = accepted_count.get();
+            assert!(acceptor.as_mut().poll(context).is_pending());
+            max_batch_size = max_batch_size.max(accepted_count.get() - previous_count);
+            if accepted_count.get() == sockets.len() { Poll::Ready(()) } else { Poll::Pending }
+        };
+        std::future::poll_fn(poll_acceptor).await;
+        assert_eq!(max_batch_size, 8);
     }
 }
