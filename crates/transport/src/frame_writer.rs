@@ -19,6 +19,7 @@ use crate::{FRAME_HEADER_BYTES, TransportError};
 const UNCOUNTED_BYTES: usize = 16 << 10;
 /// While its budget is nearly exhausted, a queue that counts toward it is closed after this long without progress.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_PROGRESS_BYTES: u64 = 256 << 10;
 
 /// Bounds the unwritten bytes of several queues together.
 ///
@@ -179,19 +180,22 @@ pub struct FrameWriter(Arc<Queue>);
 impl FrameWriter {
     /// Writes until `sink` fails. Each write carries everything that was queued since the previous one.
     pub async fn write_frames(self, sink: impl AsyncWrite + Unpin) -> Result<Infallible, TransportError> {
-        self.write_paced_frames(sink, || None).await
+        self.write_paced_frames(sink, || None, || 0).await
     }
 
     /// Like [`FrameWriter::write_frames`], and after each write waits for the result of `get_interval`.
+    /// `count_delivered_bytes` returns the total that the remote host has acknowledged. A full socket accepts writes too
+    /// rarely to show progress.
     pub async fn write_paced_frames(
         self,
         mut sink: impl AsyncWrite + Unpin,
         get_interval: impl Fn() -> Option<Duration>,
+        count_delivered_bytes: impl Fn() -> u64,
     ) -> Result<Infallible, TransportError> {
         let mut buffer = Vec::new();
         loop {
             self.take_frames(&mut buffer).await;
-            self.write_buffer(&mut sink, &buffer).await?;
+            self.write_buffer(&mut sink, &buffer, &count_delivered_bytes).await?;
             buffer.clear();
             buffer.shrink_to(RETAINED_BUFFER_BYTES);
             if let Some(interval) = get_interval() {
@@ -210,30 +214,32 @@ impl FrameWriter {
         }
     }
 
-    /// Returns the result of `write`, or `TimedOut` as [`STALL_TIMEOUT`] describes.
-    async fn wait_for_progress<T>(&self, write: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        let mut write = pin!(write);
+    async fn write_buffer(
+        &self,
+        sink: &mut (impl AsyncWrite + Unpin),
+        buffer: &[u8],
+        count_delivered_bytes: impl Fn() -> u64,
+    ) -> io::Result<()> {
+        let mut write = pin!(async {
+            sink.write_all(buffer).await?;
+            sink.flush().await
+        });
+        let mut delivered_bytes = 0;
         loop {
             if let Ok(result) = tokio::time::timeout(STALL_TIMEOUT, &mut write).await {
-                return result;
-            } else if self.0.budget.is_nearly_exhausted() && self.0.state.lock().unwrap().counted_bytes > 0 {
+                break result?;
+            }
+            let previous_bytes = std::mem::replace(&mut delivered_bytes, count_delivered_bytes());
+            if delivered_bytes < previous_bytes + MIN_PROGRESS_BYTES
+                && self.0.budget.is_nearly_exhausted()
+                && self.0.state.lock().unwrap().counted_bytes > 0
+            {
                 return Err(io::Error::new(
                     io::ErrorKind::TimedOut,
                     "the remote process has stopped reading",
                 ));
             }
         }
-    }
-
-    async fn write_buffer(&self, sink: &mut (impl AsyncWrite + Unpin), buffer: &[u8]) -> io::Result<()> {
-        let mut remainder = buffer;
-        while !remainder.is_empty() {
-            match self.wait_for_progress(sink.write(remainder)).await? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                written_bytes => remainder = &remainder[written_bytes..],
-            }
-        }
-        self.wait_for_progress(sink.flush()).await?;
         let mut state = self.0.state.lock().unwrap();
         state.taken_bytes -= buffer.len();
         self.0.update_budget(&mut state);

@@ -218,21 +218,19 @@ async fn release_the_budget_of_written_frames() {
 
 #[tokio::test(start_paused = true)]
 async fn close_stalled_queue_only_while_its_budget_is_nearly_exhausted() {
-    for (size_kib, is_stalled, is_closed) in [(800, true, true), (700, true, false), (800, false, false)] {
-        let budget = QueueBudget::new(1 << 20);
-        let [(sender, mut source), (short_sender, _short_source)] = [size_kib, 8].map(|size_kib| {
+    for (size_kib, kib_per_s, is_closed) in
+        [(800, 0, true), (800, 50, true), (700, 0, false), (800, 100, false)]
+    {
+        let (budget, started_at) = (QueueBudget::new(1 << 20), tokio::time::Instant::now());
+        let count_delivered_bytes = move || (1000 + started_at.elapsed().as_secs() * kib_per_s) << 10;
+        let [(sender, _source), (short_sender, _short_source)] = [size_kib, 8].map(|size_kib| {
             let ((sender, writer), (sink, source)) = (budget.create_queue(usize::MAX), duplex(1 << 10));
             sender.send_message(&"x".repeat(size_kib << 10)).unwrap();
-            tokio::spawn(writer.write_frames(sink));
+            tokio::spawn(writer.write_paced_frames(sink, || None, count_delivered_bytes));
             (sender, source)
         });
-        for _ in 0..5 {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            if !is_stalled {
-                source.read_exact(&mut [0; 1 << 10]).await.unwrap();
-            }
-        }
-        assert_eq!(sender.is_closed(), is_closed, "size_kib={size_kib}, is_stalled={is_stalled}");
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        assert_eq!(sender.is_closed(), is_closed, "size_kib={size_kib}, kib_per_s={kib_per_s}");
         assert!(!short_sender.is_closed());
     }
 }

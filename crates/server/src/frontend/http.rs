@@ -178,7 +178,7 @@ fn read_queue_delay(descriptor: RawFd) -> Duration {
 }
 
 /// All fields are zero if `descriptor` is closed.
-fn read_tcp_info(descriptor: RawFd) -> libc::tcp_info {
+pub(crate) fn read_tcp_info(descriptor: RawFd) -> libc::tcp_info {
     // SAFETY: `tcp_info` holds only integers, and the kernel writes at most `size_bytes` of it.
     unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();

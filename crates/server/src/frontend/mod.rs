@@ -19,7 +19,7 @@ use zonemeta_client::{Client, ClientConfig};
 use zonemeta_transport::{Role, TlsContext, TransportError};
 
 pub(crate) use self::backlog::RequestWeight;
-pub(crate) use self::http::{Monitored, close_http_connections, register_http_rejections};
+pub(crate) use self::http::{Monitored, close_http_connections, read_tcp_info, register_http_rejections};
 pub(crate) use self::node::start_node_frontend;
 use crate::lifecycle::process::{build_runtime, exit_with_error, spawn_thread};
 use crate::monitoring::log_limiter::LogLimiter;

@@ -1,6 +1,7 @@
 //! Serves the native protocol: a caller sends whole operations, and needs neither the map nor the catalog.
 
 use std::convert::Infallible;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use zonemeta_protocol::{
 use zonemeta_transport::{FrameReader, FrameSender, Role, TransportError, accept_proxy_caller};
 
 use super::Proxy;
-use crate::frontend::{Monitored, RequestWeight, load};
+use crate::frontend::{Monitored, RequestWeight, load, read_tcp_info};
 use crate::network::client_connections::OVERLOADED;
 use crate::network::listener::AcceptedSocket;
 
@@ -37,6 +38,7 @@ struct ResponseQueue(FrameSender, Arc<Proxy>);
 impl Proxy {
     pub(super) async fn serve_connection(self: Arc<Self>, socket: AcceptedSocket, client: Client) {
         let (frontend, remote_address) = (self.frontend.clone(), socket.remote_address);
+        let descriptor = socket.as_raw_fd();
         // The caller must be able to verify the cluster of everything that this connection will carry.
         let Some(&cluster_id) = self.cluster_id.get() else { return };
         let admission = frontend.admit_connection(
@@ -54,9 +56,14 @@ impl Proxy {
             responses: Arc::new(ResponseQueue(responses, self)),
             has_refused_command: false.into(),
         };
+        let write = writer.write_paced_frames(
+            stream.write_half,
+            || connection.get_write_interval(),
+            || read_tcp_info(descriptor).tcpi_bytes_acked,
+        );
         let Err(error) = tokio::select! {
             biased;
-            result = writer.write_paced_frames(stream.write_half, || connection.get_write_interval()) => result,
+            result = write => result,
             result = connection.read_requests(stream.reader) => result,
         };
         tracing::debug!("the connection with {remote_address} ended: {error}");
