@@ -54,56 +54,44 @@ pub async fn remove_stale_fences(client: &Client, is_controller_recovered: bool)
     results.into_iter().collect()
 }
 
-/// Makes the shards and the catalog agree that `bucket` is open, or that it is deleted.
+/// Makes the shards and the catalog agree that `bucket` is open, or that it is deleted. Leaves a bucket with the tombstone
+/// of a lost deletion unchanged: only the upgrade's reconciliation skips the versions of a lost successor of its name.
 async fn reopen_bucket(client: &Client, name: &str, mut bucket: BucketInfo) -> Result<()> {
     let (layout, bucket_id, options) = (bucket.layout, bucket.layout.bucket_id, Options::default());
-    let mut is_deletion_repeated = false;
     // An attempt has an era only after the upgrade, whose reconciliation voids the lost ones.
     while bucket.deletion_attempt >> ERA_SHIFT == 0 {
+        let last_attempt = bucket.deletion_attempt;
+        let mut has_tombstone = false;
         if bucket.deletion_phase.is_some() {
             client
                 .execute(Operation::ResumeBucketDeletion { bucket: name.into(), bucket_id }, options)
                 .await?;
         } else {
-            let mut last_attempt = bucket.deletion_attempt;
             let statuses = open_bucket(client, layout, last_attempt).await?;
             let max_attempt = statuses.iter().map(|&(attempt, _)| attempt).fold(0, u64::max);
-            let has_tombstone = statuses.iter().any(|&(_, state)| state == BucketState::Deleted);
-            if max_attempt > last_attempt {
+            has_tombstone = statuses.iter().any(|&(_, state)| state == BucketState::Deleted);
+            if !has_tombstone {
+                if max_attempt <= last_attempt {
+                    break;
+                }
                 wait_for_version_6_support(client).await?;
                 // The lost controller may have committed `max_attempt`. The next attempt supersedes its delayed tombstones.
                 let (name, lost_attempt) = (name.into(), max_attempt + 1);
                 let request =
                     ControlRequest::AbortLostDeletions { name, bucket_id, last_attempt, lost_attempt };
                 call_controller(client, options, request).await?;
-                last_attempt = lost_attempt;
-            } else if !has_tombstone {
-                break;
-            }
-            // Only a committed deletion leaves a tombstone. A new attempt checks again that the bucket is empty, because
-            // a recovered shard may have acknowledged writes since.
-            if has_tombstone {
-                if is_deletion_repeated {
-                    print_notice(format_args!(
-                        "Bucket {name:?} is unavailable until `zonemeta admin upgrade`. The controller has lost its \
-                         deletion, and recovered shards have objects of it."
-                    ));
-                    break;
-                }
-                is_deletion_repeated = true;
-                let request = ControlRequest::BeginDeletion { name: name.into(), bucket_id, last_attempt };
-                call_controller(client, options, request).await?;
             }
         }
         let current = fetch_entry(client, options, name.into()).await?.current;
-        let Some(current) = current.filter(|current| current.layout.bucket_id == bucket_id) else {
-            if is_deletion_repeated {
-                print_notice(format_args!(
-                    "Bucket {name:?} is deleted again. The controller had lost its deletion."
-                ));
-            }
+        let Some(current) = current.filter(|current| current.layout.bucket_id == bucket_id) else { break };
+        // A concurrent `delete_bucket` also writes tombstones, but only after it has raised the catalog's attempt.
+        if has_tombstone && current.deletion_attempt == last_attempt {
+            print_notice(format_args!(
+                "Bucket {name:?} is unavailable until `zonemeta admin upgrade`. The controller has lost its \
+                 deletion. Do not delete it before the upgrade, or versions under its name can go backward."
+            ));
             break;
-        };
+        }
         bucket = current;
     }
     Ok(())

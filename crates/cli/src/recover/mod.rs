@@ -38,7 +38,8 @@ const MAX_CONCURRENT_SHARD_COUNT: usize = 8;
 const UPGRADE_NOTICE: &str = "\
 The recovery is incomplete: at cluster version 5, shards still acknowledge writes to lost and deleted buckets from any
 process that has cached one. Before writes resume, run `zonemeta admin upgrade`, which needs every registered node.
-Otherwise stop all nodes, proxies and native clients, and then start them.";
+Otherwise stop all nodes, proxies and native clients, and then start them. That does not prevent versions from going
+backward in a bucket whose deletion and recreation the controller has lost.";
 
 type ShardDecision = (ShardId, Result<RecoveryDecision, String>);
 

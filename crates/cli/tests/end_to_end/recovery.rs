@@ -329,18 +329,10 @@ fn remove_fence_of_lost_deletion_above_attempt_of_catalog_at_cluster_version_5()
     assert!(errors.as_flattened().iter().all(|error| error.is_null()), "errors is {errors:?}");
 }
 
-/// Returns a bucket whose committed deletion the controller's recovery has lost. If `has_objects`, the recovery has also
-/// lost the deletes of its objects.
-fn recover_without_committed_deletion_at_version_5(has_objects: bool) -> (DevCluster, String) {
+/// Returns an empty bucket whose committed deletion the controller's recovery has lost.
+fn recover_without_committed_deletion_at_version_5() -> (DevCluster, String) {
     let mut cluster = start_cluster_at_version_5();
-    let client = cluster.connect_http(0);
-    let bucket = client.create_bucket();
-    let locate_key = |key: &str| {
-        client.call_operation("locate_key", json!({ "bucket": bucket, "key": key })).body["shard_id"].clone()
-    };
-    let other_key =
-        (0..1000).map(|index| index.to_string()).find(|key| locate_key(key) != locate_key("key")).unwrap();
-    let version = has_objects.then(|| client.put_object(&bucket, &other_key, json!({})).expect_version());
+    let bucket = cluster.connect_http(0).create_bucket();
     let layout = fetch_layout(&cluster, &bucket);
     // The catalog lacks the attempt, as if the controller had lost it.
     set_bucket_state(&cluster, layout, BucketState::Fenced);
@@ -348,23 +340,24 @@ fn recover_without_committed_deletion_at_version_5(has_objects: bool) -> (DevClu
     cluster.wait_until_replicated();
     wipe_two_zones(&mut cluster);
     recover_every_shard(&cluster);
-    assert_eq!(cluster.connect_http(0).get_object(&bucket, &other_key).body["version"].as_u64(), version);
     (cluster, bucket)
 }
 
+/// The next bucket of that name would repeat the versions of a lost successor.
 #[test]
-fn finish_lost_deletion_that_a_shard_has_committed_at_cluster_version_5() {
-    let (cluster, bucket) = recover_without_committed_deletion_at_version_5(false);
-    let client = cluster.connect_http(0);
-    client.call_operation("create_bucket", json!({ "bucket": bucket })).expect_success();
-    client.put_object(&bucket, "key", json!({})).expect_version();
+fn prevent_recreation_of_bucket_with_lost_deletion_at_cluster_version_5() {
+    let (cluster, bucket) = recover_without_committed_deletion_at_version_5();
+    let body = cluster.connect_http(0).call_operation("create_bucket", json!({ "bucket": bucket })).body;
+    assert_eq!(body["error"]["code"], "bucket_exists", "{body}");
+    let output = run_recover(&cluster, &["--accept-data-loss"]);
+    assert!(output.stderr.contains(&format!("Bucket {bucket:?} is unavailable until")), "{output:?}");
 }
 
 /// journal/lost-deletion-keeps-tombstone.md has the cause.
 #[test]
 #[should_panic(expected = "the bucket refuses writes")]
 fn known_issue_keep_tombstone_of_lost_deletion_at_cluster_version_5() {
-    let (cluster, bucket) = recover_without_committed_deletion_at_version_5(true);
+    let (cluster, bucket) = recover_without_committed_deletion_at_version_5();
     let body = cluster.connect_http(0).put_object(&bucket, "key", json!({ "timeout_ms": 5000 })).body;
     assert!(body["version"].is_u64(), "the bucket refuses writes: {body}");
 }
