@@ -68,6 +68,11 @@ impl RangeClaims {
         if old_rows.is_empty() {
             return Ok(());
         }
+        tracing::warn!(
+            range_count = old_rows.0.len(),
+            "erasing the rows of missed splits because release 0.2.0 may have run on this disk; \
+             on a full disk, the start blocks until space is freed"
+        );
         let mut builder = WriteBatchBuilder::default();
         claims.values().for_each(|claim| old_rows.remove_range(claim, &mut builder));
         old_rows.0.drain(..).for_each(|(range, _)| row_keys::erase_position_rows(&range, &mut builder));
