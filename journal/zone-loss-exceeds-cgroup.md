@@ -16,6 +16,13 @@ memory. Larger nodes are unchanged, because most budgets have reached their uppe
 
 **Rejected.** Smaller budgets for requests. Each must admit the largest request, so they hardly shrink at 128 and 256 MiB.
 
-**Cost.** Such a node reads more from the page cache, flushes half as often again, and sends a snapshot after half as many missed entries. The published figures for nodes below 1,792 MiB were not measured again.
+**Cost.** Such a node reads more from the page cache, flushes half as often again, and sends a snapshot after half as many missed entries. In three alternating runs of `rebuild-capped-disks.toml` on three nodes of 384 MiB, no operation failed at either commit:
+
+| Commit | Write p99 | Lookup p99 | Largest RSS | Latency target |
+|---|---|---|---|---|
+| `f710781`, before | 31 to 37 ms | 32 to 39 ms | 213 to 235 MiB | Met in three |
+| `915cc7e`, with this and other fixes | 32 to 38 ms | 33 to 37 ms | 153 to 154 MiB | Met in two; 51.5 ms in the third |
+
+The runs took 7% longer, which includes loading the objects. The other published figures for nodes below 1,792 MiB were not measured again.
 
 **Test.** `fit_the_http_budgets_beside_the_other_shares` checks the sum. The load itself takes two minutes.
