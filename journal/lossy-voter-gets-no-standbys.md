@@ -25,6 +25,9 @@ had standbys 10 s later and three stayed unwritable after the kill; now all 44 h
 **A cut link.** Before the fix, the tester once saw shards without a leader for 21 s when the link between the other two voters was cut as well. In 20 such cuts
 after it, at 60% loss, no shard was unwritable. In 15 of them, a call through one of the link's two ends [failed after 5 s](lossy-voter-prevents-relay.md).
 
-**Remaining.** A change of leader restarts a lossy voter's downtime. `status` shows the zone's nodes as live, and their `/health` is 200. A shard that has had no large append has a current voter there, and no standbys.
+**Remaining.** A change of leader restarts a lossy voter's downtime, which `known_issue_restart_downtime_of_lossy_voter_under_new_leader` shows.
+In a model-run review on nine loaded nodes, some shards had no standbys after 31 s, and a cut between their other two voters stopped them for its 20 s in three of four trials. That restart is the likely cause, but was not confirmed.
+At 25% loss in one zone, standbys were added and removed three times in 45 s, without a failed put.
+`status` shows the zone's nodes as live, and their `/health` is 200. A shard that has had no large append has a current voter there, and no standbys.
 
 **Tests.** `survive_second_failure_while_lossy_voter_receives_no_entries` and `continue_downtime_of_lossy_voter_in_child_of_split`.

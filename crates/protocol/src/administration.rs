@@ -8,10 +8,10 @@ use crate::{
     Operation, PlannedChange, Reply, ShardDescriptor, ShardId, TrafficSummary,
 };
 
-/// The controller's requests about nodes and shards. Each is idempotent.
 /// Below cluster version 6, each [`PlacementResponse::ChangeCount`] is at least this, and expires with its leader's term.
 pub const MIN_UNSTORED_CHANGE_COUNT: u64 = 1 << 63;
 
+/// The controller's requests about nodes and shards. Each is idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "`ControlRequest` boxes it")]
 pub enum PlacementRequest {

@@ -497,3 +497,22 @@ fn continue_downtime_of_lossy_voter_in_child_of_split() {
     let standby_counts = [SHARD, CHILD].map(|id| cluster.find_replica(leader, id).unwrap().standbys.len());
     assert_eq!(standby_counts, [2, 2]);
 }
+
+/// journal/lossy-voter-gets-no-standbys.md has the cause.
+#[test]
+#[should_panic(expected = "the new leader restarts standby_delay")]
+fn known_issue_restart_downtime_of_lossy_voter_under_new_leader() {
+    let (mut cluster, [leader, follower, lossy]) =
+        Cluster::start_with(0, |settings| settings.replication.standby_delay = 9 * SECOND);
+    let standbys = [leader, follower].map(|node_id| cluster.add_node(node_id));
+    make_node_lossy(&mut cluster, lossy);
+    cluster.network.hold_packets(move |header| header.to == lossy && header.shard_id.is_some());
+    cluster.put_values(SHARD, 5, 1);
+    cluster.run_for(7 * SECOND);
+    cluster[leader].start_drain();
+    cluster.wait_for_failover(SHARD, leader);
+    cluster.run_for(6 * SECOND);
+    let standby_count = list_standbys(&cluster).len();
+    wait_for_standbys(&mut cluster, standbys.into());
+    assert_eq!(standby_count, 2, "the new leader restarts standby_delay");
+}
