@@ -15,3 +15,5 @@
 | Skip versions in `create_bucket` | A leader that runs 0.2.0 would not skip, and the bucket without a tombstone stays wrong. A skip at every recreation also [passes that of the next recovery](lost-recreation-lowers-versions.md) |
 
 - **Remedy.** Run `admin upgrade` before writes, deletions and creations resume. `admin recover` says so, and now adds that a restart of all processes does not protect versions.
+- **Tests.** `exceed_versions_of_successor_lost_at_version_5_after_upgrade` and, expected to fail, `known_issue_lower_versions_before_upgrade_in_bucket_that_exists_again` and
+  `known_issue_lower_versions_before_upgrade_after_repeated_recreation`.

@@ -753,6 +753,30 @@ fn discard_old_rows_durably_after_a_downgrade() {
     assert!(!cluster.has_record(third, UPPER_KEY));
 }
 
+/// journal/old-rows-block-start-on-full-disk.md has the cause.
+#[test]
+#[should_panic(expected = "the start needs free space")]
+fn known_issue_need_free_space_to_discard_old_rows_after_a_downgrade() {
+    let (mut cluster, _, third) = start_with_old_rows(zonemeta_protocol::VERSION_6 - 1);
+    let path = cluster[third].settings.data_directory.join("start-nonces");
+    let contents = cluster[third].disk.fs.read_file(&path).unwrap();
+    cluster[third].get_node().unwrap().engine.flush().unwrap();
+    cluster[third].power_off();
+    let (settings, disk) = (&cluster[third].settings, &cluster[third].disk);
+    disk.set_engine_faults(zonemeta_storage::memory::EngineFaults {
+        is_disk_full: true,
+        ..Default::default()
+    });
+    let open_engine = |directory: &std::path::Path| Ok(disk.engines.borrow()[directory].clone() as _);
+    let start_node = |seed| {
+        zonemeta_node::open_node(settings, std::sync::Arc::new(disk.fs.clone()), &open_engine, seed).map(drop)
+    };
+    start_node(1001).unwrap();
+    // A start of 0.2.0 leaves the file unchanged.
+    disk.fs.replace_file(&path, &contents).unwrap();
+    start_node(1002).expect("the start needs free space");
+}
+
 #[test]
 fn keep_rows_that_a_replica_has_claimed_during_a_downgrade() {
     let (mut cluster, _, third) = start_with_old_rows(zonemeta_protocol::VERSION_6 - 1);

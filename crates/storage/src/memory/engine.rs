@@ -34,6 +34,8 @@ pub struct EngineFaults {
     pub write_pressure: f64,
     pub failure: Option<EngineFailure>,
     pub staging_space: Option<StagingSpace>,
+    /// Makes `flush` fail with [`io::ErrorKind::StorageFull`], where an engine with threads waits for space.
+    pub is_disk_full: bool,
 }
 
 /// The sizes of one staging at which the disk is close to refusing puts, and at which it rejects a chunk.
@@ -296,6 +298,9 @@ impl Engine for MemoryEngine {
         let mut state = self.lock_state();
         if state.faults.failure == Some(EngineFailure::Io) {
             state.faults.check_failure()?;
+        }
+        if state.faults.is_disk_full {
+            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
         }
         state.flushed_rows = state.rows.clone();
         state.unflushed_writes.clear();
