@@ -556,8 +556,8 @@ fn known_issue_stay_at_second_silent_address_with_repeated_call() {
     assert_eq!(harness.resolved_proxies[0], 3, "the client stays at the second proxy");
 }
 
-#[test]
-fn keep_connection_of_command_while_operations_time_out_at_healthy_proxies() {
+/// For 10 s, each get times out at the first proxy of a name, while a command is in progress there.
+fn time_out_gets_during_command() -> Harness {
     let mut harness = connect_name(&[]);
     harness.submit_with_options(Operation::GetStatus, Options::with_timeout(Duration::from_secs(60)));
     harness.take_request(1);
@@ -573,4 +573,20 @@ fn keep_connection_of_command_while_operations_time_out_at_healthy_proxies() {
         assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
         assert_eq!(harness.resolved_proxies[0], 1, "the command is interrupted");
     }
+    harness
+}
+
+#[test]
+fn keep_connection_of_command_while_operations_time_out_at_healthy_proxies() {
+    assert_eq!(time_out_gets_during_command().resolved_proxies[0], 1);
+}
+
+/// journal/healthy-proxy-interrupts-commands.md has the cause.
+#[test]
+#[should_panic(expected = "the get shares the command's connection")]
+fn known_issue_stay_at_partly_connected_proxy_during_command() {
+    let mut harness = time_out_gets_during_command();
+    harness.submit(build_get());
+    let sent = harness.wait_for_request().expect("the get is sent");
+    assert_ne!(sent.node, 1, "the get shares the command's connection");
 }
