@@ -114,4 +114,4 @@ Three alternating runs against `a15339d`, alone on the machine:
 | `zone-loss.toml` at 33,000 per core, p99 of writes; lookups | 54 to 72; 18 to 39 ms, while its CPUs waited longer for the host | `2e8bebc`: 44 to 57; 40 to 56 ms. An earlier series at `742b7f6` had 33 to 57; at most 55 ms |
 | The same, over the whole run, with the failover | 23 to 43; 17 to 25 ms | `36296d6`: 36 to 39; 34 to 36 ms |
 | `congestion-immediate.toml`, failed operations | 94% | `0d80966`: 4.0 to 6.2%. `36296d6`: 4.1 to 5.5% |
-| The same, fewest successes in a second of the overload | 0 | 5,916 to 8,911, each in its first second |
+| The same, fewest successes in a second of the overload | 0 | `0d80966`, by start time: 5,916 to 8,911, each in its first second. `36296d6`, by completion time: 1,195 to 1,233 |
