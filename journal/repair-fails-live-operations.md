@@ -27,7 +27,7 @@ it can leave shards with two copies for six times as long. The next step is a fl
 | Unchanged | 60 MiB/s | Cut off after 32 s, and operations failed before the fault too | 50,550 in seconds 22 to 28 |
 | Own floor | 60 MiB/s | Cut off after 28 s | 4,275 in seconds 22 to 28 |
 
-The failures follow the load of the host more than the build. The last two runs favor the floor, and should be repeated on an idle machine.
+The failures follow the load of the host more than the build. The last two runs favor the floor. On an idle machine, no operation failed without it, in three runs each of `f710781` and `915cc7e`.
 
 **Workaround.** `zonemeta admin configure --max-repair-mib-s`, below the disks' spare bandwidth.
 
