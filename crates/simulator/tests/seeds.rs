@@ -51,3 +51,9 @@ fn reproduce_run_from_seed() {
 fn name_no_node_for_bound_without_source() {
     assert_eq!(run_seed(28769).failure, None);
 }
+
+/// In this seed, a learner shares its node with a standby, whose tick falls between each vote and the first append.
+#[test]
+fn keep_new_leader_beside_learner_and_standby_on_one_node() {
+    assert_eq!(run_seed(76234).failure, None);
+}

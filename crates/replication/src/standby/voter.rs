@@ -363,6 +363,9 @@ impl Standby {
         if is_granted && kind == Kind::VoteResponse {
             self.vote_state.vote = candidate.0;
             self.write_vote_state(context);
+            // The candidate needs none of these entries. A member that copied them now would raise its term above
+            // `request.term`, and depose the winner.
+            self.announce_at = context.now.monotonic + TAIL_RETRANSMISSION_INTERVAL;
         }
         let term = if is_granted { request.term } else { self.vote_state.term };
         Some(RaftMessage { kind, term, reject_hint: (!is_granted).then_some(0), ..RaftMessage::default() })
