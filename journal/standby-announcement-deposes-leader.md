@@ -17,3 +17,6 @@ The standby had accepted the append, so it was again one entry ahead. The leases
 **Cost and limit.** If the candidate loses, the announcement is up to 200 ms late. If the first append arrives later than that, a copy can still depose that leader.
 
 **Test.** `keep_new_leader_beside_learner_and_standby_on_one_node` runs the seed.
+
+**Review.** A model-run review by reading found no effect on safety and no lasting starvation. It named three remaining ways to depose a winner, none of which was reproduced or changed:
+the 200 ms start before the vote is synced, so slow syncs could repeat the cycle; an incomplete voter still announces its tail after granting a vote; and a handoff in progress still raises the term.
