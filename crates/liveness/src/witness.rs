@@ -84,9 +84,9 @@ impl DiskHistory {
             let Some(index) = self.0.iter().position(|start| start.incarnation == incarnation) else {
                 return Some(format!("incarnation {}, which the disk does not record", incarnation.number));
             };
-            let recovered_sequence = self.0.get(index + 1)?.log_sequence;
-            (log_sequence > recovered_sequence).then(|| {
-                format!("log sequence {log_sequence}, but the disk recovered only {recovered_sequence}")
+            let replayed_sequence = self.0.get(index + 1)?.log_sequence;
+            (log_sequence > replayed_sequence).then(|| {
+                format!("log sequence {log_sequence}, but the disk recovered only {replayed_sequence}")
             })
         })
     }

@@ -256,17 +256,17 @@ fn count_no_pause_toward_startup() {
 
 #[test]
 fn object_only_to_log_that_lost_witnessed_position() {
-    for (recovered_sequence, is_rolled_back) in [(9, true), (10, false), (11, false)] {
+    for (replayed_sequence, is_rolled_back) in [(9, true), (10, false), (11, false)] {
         let mut pair = Pair::start();
         pair.nodes[HOLDER].log_sequence = 10;
         pair.run_connected(100);
         let incarnation = pair.get_peer_view(GRANTOR).incarnation;
-        pair.restart_node(HOLDER, pair.nodes[HOLDER].history.clone(), recovered_sequence);
+        pair.restart_node(HOLDER, pair.nodes[HOLDER].history.clone(), replayed_sequence);
         pair.run_connected(1000);
         assert_eq!(
             pair.nodes[HOLDER].rollback_evidence.is_some(),
             is_rolled_back,
-            "sequence {recovered_sequence}"
+            "sequence {replayed_sequence}"
         );
         assert_eq!(pair.get_peer_view(GRANTOR).incarnation == incarnation, is_rolled_back);
     }

@@ -8,8 +8,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zonemeta_liveness::{Liveness, Suspensions};
 use zonemeta_replication::{
-    LogReplay, RangeClaims, ReplicaContext, RollbackChecks, SpaceLimits, Standbys, SurveyedShards,
-    Tombstones, create_initial_replicas, has_replicas,
+    LogReplay, RangeClaims, ReplicaContext, ReplicaTombstones, RollbackChecks, ShardsUnderCheck, SpaceLimits,
+    Standbys, create_initial_replicas, has_replicas,
 };
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
 
@@ -37,7 +37,7 @@ pub struct Node {
     pub disk: Disk,
 }
 
-/// Recovers the data directory. If it is corrupt, the node abandons it and starts empty. `seed` must differ
+/// Opens the data directory and replays its log. If it is corrupt, the node abandons it and starts empty. `seed` must differ
 /// at every call.
 pub fn open_node(
     settings: &NodeSettings,
@@ -55,7 +55,7 @@ pub fn open_node(
         };
         let is_new_disk = disk.identity.history.get_latest_start().is_none()
             && initial_cluster.disk_ids.get(&settings.node_id) != Some(&disk.get_disk_id());
-        match recover_node(settings, disk.clone(), initial_cluster, open_engine, &mut rng) {
+        match load_node(settings, disk.clone(), initial_cluster, open_engine, &mut rng) {
             Err(StorageError::Corruption(reason)) if !is_new_disk => {
                 tracing::error!(reason, "the disk is corrupt; rebuilding its replicas from their peers");
                 disk.abandon()?;
@@ -70,7 +70,7 @@ pub fn open_node(
     }
 }
 
-fn recover_node(
+fn load_node(
     settings: &NodeSettings,
     mut disk: Disk,
     initial_cluster: Arc<InitialCluster>,
@@ -113,17 +113,17 @@ fn recover_node(
     };
     replay.replay_splits(create_context(Arc::default(), 0))?;
     let claims = Arc::new(RangeClaims::load(&*engine)?);
-    let (peers, tombstones) = (replay.take_witnesses(), Arc::new(Tombstones::load(&*engine)?));
+    let (peers, tombstones) = (replay.take_witnesses(), Arc::new(ReplicaTombstones::load(&*engine)?));
     let stored_suspensions = std::mem::take(&mut replay.suspensions);
-    let surveyed_shards = Arc::new(SurveyedShards::new(std::mem::take(&mut replay.complete_voters)));
+    let shards_under_check = Arc::new(ShardsUnderCheck::new(std::mem::take(&mut replay.complete_voters)));
     let coverage = Arc::new(std::mem::take(&mut replay.coverage));
     let assignment = Arc::new(WorkerAssignment::balance_shards(&map.get_map(), node_id, worker_count));
     let mut replicas: Vec<Vec<_>> = (0..worker_count).map(|_| Vec::new()).collect();
     let mut standbys: Vec<Standbys> = (0..worker_count).map(|_| Standbys::default()).collect();
     for standby in replay.take_standbys()? {
-        standbys[assignment.find_standby_worker(standby.get_shard_id())].insert_recovered(standby);
+        standbys[assignment.find_standby_worker(standby.get_shard_id())].insert_replayed(standby);
     }
-    for replica in replay.recover_replicas(&*engine)? {
+    for replica in replay.into_replicas(&*engine)? {
         replicas[assignment.find_shard_worker(replica.get_shard_id())].push(replica);
     }
 
@@ -168,7 +168,7 @@ fn recover_node(
         context.rollback = RollbackChecks::new(
             incarnation.nonce,
             suspension_view.clone(),
-            surveyed_shards.clone(),
+            shards_under_check.clone(),
             coverage.clone(),
         );
         Worker::new(index, node.clone(), context, position, replicas, standbys)

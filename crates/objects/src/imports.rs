@@ -13,7 +13,7 @@ use crate::machine::ObjectMachine;
 use crate::record_row::{ImportRevisions, RecordRow, StoredDigest, decode_row, encode_record};
 use crate::related_rows::RelatedRows;
 use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY};
-use crate::tombstones::{Tombstone, compute_fingerprint, visit_tombstones};
+use crate::tombstones::{ImportTombstone, compute_fingerprint, visit_tombstones};
 use crate::write::Evaluation;
 
 /// What the rows of a key show of the deletes and releases that an import would undo.
@@ -42,16 +42,16 @@ impl Removals {
         let is_newer = |version, time| is_absent && (version >= record.version || time >= record.modified_at);
         let (mut removals, mut has_delete_tombstone) = (Removals::default(), false);
         visit_tombstones(reader, position, |tombstone| {
-            has_delete_tombstone |= !matches!(tombstone, Tombstone::Garbage { .. });
+            has_delete_tombstone |= !matches!(tombstone, ImportTombstone::Garbage { .. });
             match tombstone {
-                Tombstone::Key { version, deleted_at } => {
+                ImportTombstone::Key { version, deleted_at } => {
                     removals.newer_delete_at = is_newer(version, deleted_at).then_some(deleted_at)
                 }
-                Tombstone::Version(version) => removals.is_version_deleted |= version == record.version,
-                Tombstone::Garbage { fingerprints: Some(fingerprints) } => {
+                ImportTombstone::Version(version) => removals.is_version_deleted |= version == record.version,
+                ImportTombstone::Garbage { fingerprints: Some(fingerprints) } => {
                     removals.is_released |= fingerprints.iter().any(shares_bytes)
                 }
-                Tombstone::Garbage { fingerprints: None } => {
+                ImportTombstone::Garbage { fingerprints: None } => {
                     removals.is_released |= !record.content.locations.is_empty()
                 }
             }

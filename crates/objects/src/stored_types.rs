@@ -9,7 +9,7 @@ use crate::record_row::{StoredDigest, Trailer};
 use crate::rows::{Garbage, StoredOutcome, UploadRow};
 use crate::shard_time::WallTracking;
 use crate::tombstone_retention::{CollectedBounds, StripeUsage};
-use crate::tombstones::Tombstone;
+use crate::tombstones::ImportTombstone;
 
 declare_stored_types!(
     "rows",
@@ -20,7 +20,7 @@ declare_stored_types!(
         MachineState,
         ReconciledState,
         StoredOutcome,
-        Tombstone,
+        ImportTombstone,
         StripeUsage,
         Trailer,
         UploadRow,

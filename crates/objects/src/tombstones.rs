@@ -19,7 +19,7 @@ const KEY_SEPARATOR: [u8; 2] = [0, 0xFF];
 const MAX_FINGERPRINT_COUNT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Tombstone {
+pub(crate) enum ImportTombstone {
     /// The latest delete of the key in an unversioned bucket, with the version that it returned.
     Key { version: u64, deleted_at: Timestamp },
     /// A delete has named this version, which need not have existed.
@@ -42,12 +42,12 @@ pub fn is_tombstone_key(row_key: &[u8]) -> bool {
 pub(crate) fn visit_tombstones(
     reader: &dyn RowReader,
     position: &Position,
-    mut visit_tombstone: impl FnMut(Tombstone),
+    mut visit_tombstone: impl FnMut(ImportTombstone),
 ) -> StorageResult<()> {
     let key = rows::encode_position_key(OUTCOME_FAMILY, position);
     let [start, end] = [&KEY_SEPARATOR[..], &[1]].map(|suffix| [&key, suffix].concat());
     rows::visit_rows(reader, &start, &end, |_, value| {
-        visit_tombstone(codec::decode::<(StoredOutcome, Tombstone)>(value)?.1);
+        visit_tombstone(codec::decode::<(StoredOutcome, ImportTombstone)>(value)?.1);
         Ok(true)
     })
 }
@@ -64,7 +64,7 @@ impl ObjectMachine {
             context,
             position,
             0,
-            Tombstone::Key { version, deleted_at: context.get_timestamp() },
+            ImportTombstone::Key { version, deleted_at: context.get_timestamp() },
         );
     }
 
@@ -74,7 +74,7 @@ impl ObjectMachine {
         position: &Position,
         version: u64,
     ) {
-        self.write_tombstone(context, position, u128::from(version) + 1, Tombstone::Version(version));
+        self.write_tombstone(context, position, u128::from(version) + 1, ImportTombstone::Version(version));
     }
 
     /// `uuid` and `locations` are those of the acknowledged garbage row.
@@ -91,7 +91,7 @@ impl ObjectMachine {
         }
         let fingerprints = (locations.len() <= MAX_FINGERPRINT_COUNT)
             .then(|| locations.iter().map(compute_fingerprint).collect());
-        self.write_tombstone(context, position, uuid.as_u128(), Tombstone::Garbage { fingerprints });
+        self.write_tombstone(context, position, uuid.as_u128(), ImportTombstone::Garbage { fingerprints });
     }
 
     /// Replaces the key's tombstone with the same `id`.
@@ -100,7 +100,7 @@ impl ObjectMachine {
         context: &MachineContext<'_>,
         position: &Position,
         id: u128,
-        tombstone: Tombstone,
+        tombstone: ImportTombstone,
     ) {
         let mut key = rows::encode_position_key(OUTCOME_FAMILY, position);
         key.extend(KEY_SEPARATOR.into_iter().chain(id.to_be_bytes()));

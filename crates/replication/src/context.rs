@@ -13,8 +13,8 @@ use zonemeta_storage::{Engine, StorageResult};
 use crate::shard_finder::ShardFinder;
 use crate::shared_flush::SharedFlush;
 use crate::{
-    ChildReplica, JobOutput, LogRecord, RangeClaims, RepairPacer, ReplicaId, RollbackChecks, ShardMessage,
-    SpaceLimits, Tombstones,
+    ChildReplica, JobOutput, LogRecord, RangeClaims, RepairPacer, ReplicaId, ReplicaTombstones,
+    RollbackChecks, ShardMessage, SpaceLimits,
 };
 
 #[derive(Clone, Debug)]
@@ -82,7 +82,7 @@ pub struct ReplicaContext {
     /// Whether the operator has drained the node. The shards' preference orders then name the next leaders.
     pub is_drained: bool,
 
-    pub tombstones: Arc<Tombstones>,
+    pub tombstones: Arc<ReplicaTombstones>,
     pub rollback: RollbackChecks,
     /// Set when [`crate::Replica::iter_peer_nodes`] may have changed.
     pub are_peers_stale: bool,

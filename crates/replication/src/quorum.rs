@@ -1,4 +1,4 @@
-//! The quorums of a membership. Every election, commit, lease and survey uses these rules.
+//! The quorums of a membership. Every election, commit, lease and rollback check uses these rules.
 //!
 //! A quorum is a majority of the three voters. While a shard has [standbys](crate::standby), the absent voter and the
 //! two standbys share that voter's vote: any two of them cast it. The quorums are then both other voters, or one of
@@ -134,7 +134,7 @@ impl Membership {
         self.iter_quorum_rules().map(|rule| rule.find_value(&get_value)).min().expect("each half has a rule")
     }
 
-    /// Returns the highest value that, in each half, a voter with a whole vote reaches. The survey of a standby asks
+    /// Returns the highest value that, in each half, a voter with a whole vote reaches. The rollback check of a standby asks
     /// those voters, so it bounds what the standby did after one of them. Every quorum has one.
     pub fn find_whole_voter_value<T: Ord + Copy>(&self, get_value: impl Fn(&Member) -> T) -> T {
         let find_value = |rule: QuorumRule| {
@@ -168,7 +168,7 @@ impl Membership {
         self.iter_quorum_rules().map(find_value).min().expect("each half has a rule")
     }
 
-    /// Whether the survey of a standby can end without `leader`. It does not wait for the absent voter, and may not
+    /// Whether the rollback check of a standby can end without `leader`. It does not wait for the absent voter, and may not
     /// know an incoming one.
     pub fn is_unknown_to_standbys(&self, leader: ReplicaId) -> bool {
         let is_incoming = self.find_role(Role::Incoming).is_some_and(|voter| voter.id == leader);

@@ -10,12 +10,12 @@ use crate::{ReplicaId, replica_rows};
 
 /// The highest erased ID of each shard. The workers of a node share it.
 #[derive(Default)]
-pub struct Tombstones(Mutex<BTreeMap<ShardId, ReplicaId>>);
+pub struct ReplicaTombstones(Mutex<BTreeMap<ShardId, ReplicaId>>);
 
-impl Tombstones {
+impl ReplicaTombstones {
     /// Blocks.
-    pub fn load(engine: &dyn Engine) -> StorageResult<Tombstones> {
-        Ok(Tombstones(Mutex::new(replica_rows::load_tombstones(engine)?.into_iter().collect())))
+    pub fn load(engine: &dyn Engine) -> StorageResult<ReplicaTombstones> {
+        Ok(ReplicaTombstones(Mutex::new(replica_rows::load_tombstones(engine)?.into_iter().collect())))
     }
 
     pub fn find_removed_id(&self, shard_id: ShardId) -> Option<ReplicaId> {

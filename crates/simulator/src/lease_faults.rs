@@ -28,7 +28,7 @@ impl World {
         self.restart_followers(followers)
     }
 
-    /// The restarted followers would first wait for the isolated node's answer to their survey. An operator has
+    /// The restarted followers would first wait for the isolated node's answer to their rollback check. An operator has
     /// waived that, so only the wait at every start protects the leases.
     pub fn isolate_node_and_waive_it(&mut self) -> bool {
         if !self.damage.is_repaired() {

@@ -13,7 +13,7 @@ use crate::threads::ThreadEvent;
 use crate::time::{MILLISECOND, Nanos, SECOND, Wakeups};
 use crate::world::{CheckResult, Event, World, get_node_id};
 
-const CRASH_DURING_RECOVERY_PROBABILITY: f64 = 0.15;
+const CRASH_DURING_REPLAY_PROBABILITY: f64 = 0.15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StopKind {
@@ -53,7 +53,7 @@ impl World {
         node: usize,
         work: impl FnOnce(&mut World) -> StorageResult<T>,
     ) -> Option<StorageResult<T>> {
-        if !(self.is_injecting_faults() && self.random.draw_bool(CRASH_DURING_RECOVERY_PROBABILITY)) {
+        if !(self.is_injecting_faults() && self.random.draw_bool(CRASH_DURING_REPLAY_PROBABILITY)) {
             return Some(work(self));
         }
         self.machines[node].disk.fs.fail_after(Some(self.random.draw_log_uniform(1..=64) - 1));
@@ -62,7 +62,7 @@ impl World {
         if !matches!(result, Err(StorageError::Io(_))) {
             return Some(result);
         }
-        self.faults.add_count("crash_during_recovery", 1);
+        self.faults.add_count("crash_during_replay", 1);
         self.stop_process_abruptly(node);
         None
     }

@@ -75,7 +75,7 @@ impl World {
 
     fn wait_for_standbys(&mut self, survivors: &[usize]) -> WaitResult {
         let (deadline, mut protected_count) = (self.get_time() + PROTECTION_TIMEOUT, 0);
-        // A standby that has just restarted is surveyed a moment after its node is ready.
+        // A standby that has just restarted is checked a moment after its node is ready.
         while protected_count < 2 {
             if self.get_time() > deadline {
                 return Ok(Err(format!("shards lack standbys: {}", self.describe_unhealthy_state())));

@@ -46,7 +46,7 @@ fn reproduce_run_from_seed() {
     assert_ne!(reports[0].digest, reports[1].digest);
 }
 
-/// In this seed, a split creates a replica for whose survey no voter has reported a log.
+/// In this seed, a split creates a replica for whose rollback check no voter has reported a log.
 #[test]
 fn name_no_node_for_bound_without_source() {
     assert_eq!(run_seed(28769).failure, None);

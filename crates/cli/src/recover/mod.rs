@@ -220,7 +220,7 @@ async fn plan_shards(session: &Session, shard_id: Option<ShardId>) -> Result<Clu
         Ok(session.client.get_status().await?.nodes.iter().map(|node| node.id).collect())
     };
     let planner =
-        RecoveryPlanner::survey_cluster(&call_node, list_node_ids).await?.map_err(anyhow::Error::msg)?;
+        RecoveryPlanner::inspect_cluster(&call_node, list_node_ids).await?.map_err(anyhow::Error::msg)?;
     let shard_ids = shard_id.map_or_else(|| planner.list_leaderless_shards(), |shard_id| vec![shard_id]);
     let is_named = shard_id.is_some();
     let plan_shard = async |shard_id| match planner.plan_shard(shard_id).await {

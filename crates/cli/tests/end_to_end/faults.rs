@@ -65,7 +65,7 @@ fn serve_through_loss_of_each_zone() {
             let (killed, running): (Vec<_>, Vec<_>) =
                 get_array(&status["nodes"]).iter().partition(|node| node["zone"] == zone);
             assert!(killed.iter().all(|node| node["is_live"] == false), "{status}");
-            // A survey omits a node that answers late.
+            // A rollback check omits a node that answers late.
             if running.iter().all(|node| node["is_live"] == true) { Ok(()) } else { Err(status.to_string()) }
         });
 

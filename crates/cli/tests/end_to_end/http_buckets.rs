@@ -123,7 +123,7 @@ fn never_delete_bucket_with_acknowledged_object() {
 fn locate_keys_in_shards_of_status() {
     let cluster = get_shared_cluster();
     let client = cluster.connect_http(0);
-    // A survey omits a node that answers late, and leadership can move at any time.
+    // A query omits a node that answers late, and leadership can move at any time.
     let status = wait_until(|| {
         let status = client.post_bytes("get_status", b"").check_success()?;
         let is_complete = get_array(&status["nodes"]).iter().all(|node| node["is_live"] == true)

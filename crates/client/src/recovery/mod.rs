@@ -1,6 +1,6 @@
 //! Plans the recovery of shards from a lost quorum, for `zonemeta admin recover` and for the simulator.
 
-mod survey;
+mod inspections;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,13 +11,13 @@ use zonemeta_protocol::{
     Reply, RequestBody, ShardDescriptor, ShardId, ShardRequest,
 };
 
-use self::survey::{Survey, list_missed_children};
+use self::inspections::{NodeInspections, list_missed_children};
 use crate::errors::build_protocol_error;
 
 /// Each answer is a whole map.
 const MAX_CONCURRENT_NODE_COUNT: usize = 16;
 /// The client's registry can change while the nodes are being asked.
-const MAX_SURVEY_COUNT: usize = 3;
+const MAX_INSPECTION_COUNT: usize = 3;
 
 pub enum RecoveryDecision {
     HasQuorum,
@@ -169,7 +169,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
     /// Connects to the nodes that `list_node_ids` returns, and merges their maps. Repeats that if the client has dropped a
     /// node meanwhile, or if the list lacks a node of the merged map, which may have a quorum. `list_node_ids` then gets
     /// that map.
-    pub async fn survey_cluster(
+    pub async fn inspect_cluster(
         call_node: C,
         list_node_ids: impl AsyncFn(Option<&ClusterMap>) -> Result<Vec<NodeId>, Error>,
     ) -> Result<Result<RecoveryPlanner<C>, String>, Error>
@@ -177,7 +177,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         C: Clone,
     {
         let (mut node_ids, mut problem) = (list_node_ids(None).await?, String::new());
-        for _ in 0..MAX_SURVEY_COUNT {
+        for _ in 0..MAX_INSPECTION_COUNT {
             let mut planner = match Self::connect_nodes(call_node.clone(), node_ids.clone()).await {
                 Ok(planner) => planner,
                 Err(error) => {
@@ -273,12 +273,12 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
     }
 
     pub async fn plan_shard(&self, shard_id: ShardId) -> Result<RecoveryDecision, String> {
-        let survey = self.survey_shard(shard_id).await?;
-        if survey.has_quorum() {
+        let inspections = self.inspect_shard(shard_id).await?;
+        if inspections.has_quorum() {
             return Ok(RecoveryDecision::HasQuorum);
         }
-        let Some((survivor, replica)) = survey.find_survivor() else {
-            return self.plan_old_rows(shard_id, &survey).await;
+        let Some((survivor, replica)) = inspections.find_survivor() else {
+            return self.plan_old_rows(shard_id, &inspections).await;
         };
         let start = replica.descriptor.range.start.clone();
         let mapped = self.map.get_group_at(shard_id, &start);
@@ -287,13 +287,13 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
                 "shard {shard_id} has just changed, or another shard's recovery has superseded it"
             ));
         }
-        let mut plan = self.build_plan(&survey, survivor, mapped)?;
+        let mut plan = self.build_plan(&inspections, survivor, mapped)?;
         let order = &mut plan.order;
         (order.replica_id, order.last_entry) = (replica.replica_id, replica.last_entry);
         // Up to here, the survivor of a child has newer rows, also for the splits that it has missed itself.
         let mut covered_end = start.clone();
         for child in list_missed_children(&self.map, &replica.descriptor) {
-            if let Some((_, replica)) = self.survey_shard(child.id).await?.find_survivor() {
+            if let Some((_, replica)) = self.inspect_shard(child.id).await?.find_survivor() {
                 covered_end = covered_end.max(replica.descriptor.range.end.clone());
             }
             let start = child.range.start.clone();
@@ -308,7 +308,11 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
     }
 
     /// Plans a shard that has no complete replica, unless the survivor of an ancestor has its rows.
-    async fn plan_old_rows(&self, shard_id: ShardId, survey: &Survey) -> Result<RecoveryDecision, String> {
+    async fn plan_old_rows(
+        &self,
+        shard_id: ShardId,
+        inspections: &NodeInspections,
+    ) -> Result<RecoveryDecision, String> {
         let mut shards = self.map.shards.iter().rev().skip_while(|shard| shard.id != shard_id);
         let Some(mut descriptor) = shards.next().cloned() else { return Ok(RecoveryDecision::NoSurvivor) };
         for lower in shards {
@@ -317,7 +321,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
                 descriptor.generation = lower.generation;
             }
             if self.max_ends.get(&lower.id) > Some(&descriptor.range.start)
-                && let Some((_, replica)) = self.survey_shard(lower.id).await?.find_survivor()
+                && let Some((_, replica)) = self.inspect_shard(lower.id).await?.find_survivor()
                 && replica.descriptor.range.contains(&descriptor.range.start)
             {
                 return Ok(RecoveryDecision::NoSurvivor);
@@ -334,7 +338,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         let Some(index) = future::join_all(calls).await.iter().position(Result::is_ok) else {
             return Ok(RecoveryDecision::NoSurvivor);
         };
-        let mut plan = self.build_plan(survey, self.node_ids[index], &descriptor)?;
+        let mut plan = self.build_plan(inspections, self.node_ids[index], &descriptor)?;
         plan.old_rows_descriptor = Some(descriptor);
         Ok(RecoveryDecision::Recover(plan))
     }
@@ -370,15 +374,15 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             }
         }
         let voter = descriptor.nodes.iter().chain(&self.node_ids).find(|id| self.node_ids.contains(id));
-        let survey = self.survey_shard(shard_id).await?;
-        let mut plan = self.build_plan(&survey, *voter.ok_or("no node answers")?, descriptor)?;
+        let inspections = self.inspect_shard(shard_id).await?;
+        let mut plan = self.build_plan(&inspections, *voter.ok_or("no node answers")?, descriptor)?;
         (plan.old_rows_descriptor, plan.is_empty) = (Some(descriptor.clone()), true);
         Ok(RecoveryDecision::Recover(plan))
     }
 
     fn build_plan(
         &self,
-        survey: &Survey,
+        inspections: &NodeInspections,
         survivor: NodeId,
         mapped: &ShardDescriptor,
     ) -> Result<Box<RecoveryPlan>, String> {
@@ -389,7 +393,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             replica_id: 0,
             last_entry: (0, 0),
             inspected_nodes: self.node_ids.clone(),
-            other_voters: survey.choose_other_voters(
+            other_voters: inspections.choose_other_voters(
                 &ClusterMap { nodes, ..ClusterMap::default() },
                 survivor,
                 mapped,
@@ -399,7 +403,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         };
         let mut node_ids = self.awaited_ids.clone();
         node_ids.extend(self.map.nodes.iter().map(|node| node.id));
-        let lost_ids = node_ids.into_iter().filter(|id| !survey.0.contains_key(id)).collect();
+        let lost_ids = node_ids.into_iter().filter(|id| !inspections.0.contains_key(id)).collect();
         let start = mapped.range.start.clone();
         Ok(Box::new(RecoveryPlan {
             survivor,
@@ -412,14 +416,14 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
     }
 
     /// Every node is asked, because the map may not know where the shard's replicas are.
-    async fn survey_shard(&self, shard_id: ShardId) -> Result<Survey, String> {
-        let survey = self.inspect_nodes(shard_id).await.map_err(|error| error.to_string())?;
-        require_answers(self.node_ids.iter().copied(), |id| survey.0.contains_key(id))?;
-        Ok(survey)
+    async fn inspect_shard(&self, shard_id: ShardId) -> Result<NodeInspections, String> {
+        let inspections = self.inspect_nodes(shard_id).await.map_err(|error| error.to_string())?;
+        require_answers(self.node_ids.iter().copied(), |id| inspections.0.contains_key(id))?;
+        Ok(inspections)
     }
 
     /// Omits the nodes that do not answer.
-    async fn inspect_nodes(&self, shard_id: ShardId) -> Result<Survey, Error> {
+    async fn inspect_nodes(&self, shard_id: ShardId) -> Result<NodeInspections, Error> {
         let inspect_node = async |&node_id| match (self.call_node)(
             node_id,
             RequestBody::InspectReplica { shard_id },
@@ -432,7 +436,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             Err(error) => Err(error),
         };
         let answers = future::try_join_all(self.node_ids.iter().map(inspect_node)).await?;
-        Ok(Survey(answers.into_iter().flatten().collect()))
+        Ok(NodeInspections(answers.into_iter().flatten().collect()))
     }
 }
 
@@ -588,7 +592,7 @@ mod tests {
     }
 
     /// The maps have nodes 1 to 3, and the client cannot call any other. Its registry goes through `registries`.
-    fn survey_changing_registry(registries: &[&[u16]]) -> Result<Vec<NodeId>, String> {
+    fn inspections_changing_registry(registries: &[&[u16]]) -> Result<Vec<NodeId>, String> {
         let nodes =
             [1, 2, 3].map(|id| NodeInfo { id: NodeId(id), zone: id.to_string(), address: String::new() });
         let map = ClusterMap {
@@ -607,17 +611,17 @@ mod tests {
             let index = call_count.replace(call_count.get() + 1).min(registries.len() - 1);
             Ok(registries[index].iter().copied().map(NodeId).collect())
         };
-        let result = RecoveryPlanner::survey_cluster(&call_node, list_node_ids).now_or_never().unwrap();
+        let result = RecoveryPlanner::inspect_cluster(&call_node, list_node_ids).now_or_never().unwrap();
         Ok(result.map_err(|error| error.message)??.node_ids)
     }
 
     #[test]
-    fn repeat_survey_until_it_has_asked_the_nodes_of_the_latest_map() {
+    fn repeat_inspections_until_it_has_asked_the_nodes_of_the_latest_map() {
         let expected = Ok([1, 2, 3].map(NodeId).into());
-        assert_eq!(survey_changing_registry(&[&[1, 2, 3, 4], &[1, 2, 3]]), expected);
-        assert_eq!(survey_changing_registry(&[&[1, 2], &[1, 2, 3]]), expected);
-        assert!(survey_changing_registry(&[&[1, 2]]).unwrap_err().starts_with("node 3 at"));
-        assert_eq!(survey_changing_registry(&[&[1, 2, 3, 4]]).unwrap_err(), "no node is known");
+        assert_eq!(inspections_changing_registry(&[&[1, 2, 3, 4], &[1, 2, 3]]), expected);
+        assert_eq!(inspections_changing_registry(&[&[1, 2], &[1, 2, 3]]), expected);
+        assert!(inspections_changing_registry(&[&[1, 2]]).unwrap_err().starts_with("node 3 at"));
+        assert_eq!(inspections_changing_registry(&[&[1, 2, 3, 4]]).unwrap_err(), "no node is known");
     }
 
     /// Nodes 4 and 5 replaced nodes 2 and 3 while node 1 was down, and have not contacted it since. Nodes 2 and 3 run with
@@ -656,7 +660,7 @@ mod tests {
         let plan_shard = async |node_ids: &[u16]| {
             let list_node_ids =
                 async |_: Option<&ClusterMap>| Ok(node_ids.iter().copied().map(NodeId).collect());
-            let planner = RecoveryPlanner::survey_cluster(&call_node, list_node_ids).await.unwrap()?;
+            let planner = RecoveryPlanner::inspect_cluster(&call_node, list_node_ids).await.unwrap()?;
             planner.plan_shard(ShardId(1)).await
         };
         let decision = plan_shard(&[1, 2, 3, 4, 5]).now_or_never().unwrap();
@@ -672,7 +676,7 @@ mod tests {
     }
 
     #[test]
-    fn refuse_survey_that_lacks_live_node() {
+    fn refuse_inspections_that_lacks_live_node() {
         let has_answered = |id: &NodeId| [1, 4].contains(&id.0);
         assert!(require_answers([1, 4].map(NodeId), has_answered).is_ok());
         let error = require_answers([1, 2, 3].map(NodeId), has_answered).unwrap_err();

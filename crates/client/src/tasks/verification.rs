@@ -8,7 +8,7 @@ use zonemeta_protocol::{
 
 use super::context::Context;
 use super::event::{Event, Step};
-use super::survey::Survey;
+use super::replica_status_query::ReplicaStatusQuery;
 use crate::errors::build_protocol_error;
 use crate::routing::call::{CallRequest, Failure};
 
@@ -21,7 +21,7 @@ pub(crate) struct VerificationTask {
     /// Known once the verification has started.
     log_index: Option<u64>,
     digests: Vec<(NodeId, Option<ReplicaDigest>)>,
-    survey: Survey,
+    query: ReplicaStatusQuery,
     restart_count: u32,
 }
 
@@ -31,7 +31,7 @@ impl VerificationTask {
             shard_id,
             log_index: None,
             digests: Vec::new(),
-            survey: Survey::default(),
+            query: ReplicaStatusQuery::default(),
             restart_count: 0,
         }
     }
@@ -54,35 +54,35 @@ impl VerificationTask {
                 };
                 self.log_index = Some(log_index);
                 self.digests = nodes.into_iter().map(|node_id| (node_id, None)).collect();
-                self.start_survey(context);
+                self.start_query(context);
             }
             Event::CallFinished { tag, result } => {
-                self.survey.handle_result(context, tag, result);
-                if self.survey.unanswered_count == 0 {
-                    return self.finish_survey(context);
+                self.query.handle_result(context, tag, result);
+                if self.query.unanswered_count == 0 {
+                    return self.finish_query(context);
                 }
             }
-            Event::Catalog { .. } | Event::DelayElapsed => self.start_survey(context),
+            Event::Catalog { .. } | Event::DelayElapsed => self.start_query(context),
         }
         Ok(None)
     }
 
-    fn start_survey(&mut self, context: &mut Context) {
-        self.survey = Survey::default();
+    fn start_query(&mut self, context: &mut Context) {
+        self.query = ReplicaStatusQuery::default();
         for (node_id, _) in self.digests.iter().filter(|(_, digest)| digest.is_none()) {
             if context.get_map().find_node(*node_id).is_none() {
                 context.router.request_refresh();
             }
-            self.survey.query_node(context, *node_id, 1);
+            self.query.query_node(context, *node_id, 1);
         }
     }
 
     /// Whether a missing digest will never arrive: its node has no replica, as after a move, or the replica has passed
     /// the entry by a snapshot or a restart. Damage is reported in any case.
     fn is_restart_needed(&self) -> bool {
-        let replicas = self.survey.get_replicas(self.shard_id);
+        let replicas = self.query.get_replicas(self.shard_id);
         let is_removed =
-            |node_id| self.survey.has_all_answers(node_id) && replicas.iter().all(|(id, _)| *id != node_id);
+            |node_id| self.query.has_all_answers(node_id) && replicas.iter().all(|(id, _)| *id != node_id);
         let has_skipped_entry = |(_, replica): &(NodeId, ReplicaStatus)| {
             replica.verification == Some(ReplicaDigest::NOT_STARTED)
                 && Some(replica.applied_index) >= self.log_index
@@ -96,16 +96,16 @@ impl VerificationTask {
                 .all(|digest| digest.damaged_range_count == 0)
     }
 
-    fn finish_survey(&mut self, context: &mut Context) -> Step {
+    fn finish_query(&mut self, context: &mut Context) -> Step {
         // A replica keeps only its latest digest, and that of a later verification serves as well.
         let digests =
-            self.survey.get_replicas(self.shard_id).iter().filter_map(|(_, replica)| replica.verification);
+            self.query.get_replicas(self.shard_id).iter().filter_map(|(_, replica)| replica.verification);
         let latest_index = digests.map(|digest| digest.log_index).max();
         if latest_index > self.log_index {
             self.log_index = latest_index;
             self.digests.iter_mut().for_each(|(_, digest)| *digest = None);
         }
-        for (node_id, replica) in self.survey.get_replicas(self.shard_id) {
+        for (node_id, replica) in self.query.get_replicas(self.shard_id) {
             if let Some((_, digest)) = self.digests.iter_mut().find(|(other_id, _)| other_id == node_id) {
                 *digest = replica.verification.filter(|digest| Some(digest.log_index) == self.log_index);
             }

@@ -105,7 +105,7 @@ fn report_repair_while_only_an_extra_copy_awaits_a_node() {
 }
 
 /// Node 1 never answers. Returns whether it is reported as live, and the leader of shard 1.
-fn survey_without_first_node(is_heard_by_peers: bool) -> (bool, Option<NodeId>) {
+fn query_without_first_node(is_heard_by_peers: bool) -> (bool, Option<NodeId>) {
     let mut harness = Harness::new();
     harness.silent_nodes.insert(1);
     harness.submit(Operation::GetStatus);
@@ -141,8 +141,8 @@ fn report_answering_node_as_down_only_if_it_and_its_peers_agree() {
 
 #[test]
 fn take_state_of_unreachable_node_from_its_peers() {
-    assert_eq!(survey_without_first_node(true), (true, Some(NodeId(1))));
-    assert_eq!(survey_without_first_node(false), (false, None));
+    assert_eq!(query_without_first_node(true), (true, Some(NodeId(1))));
+    assert_eq!(query_without_first_node(false), (false, None));
 }
 
 #[test]
@@ -154,7 +154,7 @@ fn fail_status_that_timeout_leaves_incomplete() {
         Options::with_timeout(std::time::Duration::from_millis(100)),
     );
     while harness.wait_for_request().is_some() {}
-    assert!(harness.take_error().message.contains("3 of 3 nodes were not surveyed"));
+    assert!(harness.take_error().message.contains("3 of 3 nodes were not queried"));
 }
 
 #[test]
@@ -257,7 +257,7 @@ fn reject_verification_of_unknown_shard() {
 }
 
 #[test]
-fn report_leader_that_migrates_to_a_surveyed_worker() {
+fn report_leader_that_migrates_to_a_queried_worker() {
     let mut harness = Harness::new();
     harness.submit(Operation::GetStatus);
     let mut owner_index = 1;

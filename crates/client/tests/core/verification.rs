@@ -22,17 +22,17 @@ fn report_earlier_digests_when_restart_of_verification_times_out() {
     assert_eq!(harness.take_output(), Output::Verification(expected));
 }
 
-/// Node 2 reaches the first verification's entry only in the third survey, by a snapshot.
+/// Node 2 reaches the first verification's entry only in the third query, by a snapshot.
 #[test]
 fn restart_verification_once_a_replica_has_skipped_its_entry() {
     let build_digest =
         |log_index| Some(ReplicaDigest { log_index, row_count: 1, digest: 2, damaged_range_count: 0 });
-    let (mut harness, mut log_index, mut survey_count) = (Harness::new(), 0, 0);
+    let (mut harness, mut log_index, mut query_count) = (Harness::new(), 0, 0);
     harness.submit(Operation::VerifyShard { shard_id: ShardId(1) });
     while let Some(sent) = harness.wait_for_request() {
         let reply = if let RequestBody::GetReplicas { .. } = sent.request.body {
-            survey_count += u32::from(sent.node == 2);
-            let (applied_index, verification) = match (sent.node, survey_count) {
+            query_count += u32::from(sent.node == 2);
+            let (applied_index, verification) = match (sent.node, query_count) {
                 (2, ..3) => (log_index - 1, Some(ReplicaDigest::NOT_STARTED)),
                 (2, _) if log_index == 10 => (log_index, Some(ReplicaDigest::NOT_STARTED)),
                 // Its scan for the second verification is running.

@@ -34,7 +34,7 @@ use std::sync::{Arc, Mutex};
 use rustc_hash::FxHashMap;
 use zonemeta_liveness::{Incarnation, LivenessView, Suspensions, Witness};
 use zonemeta_protocol::{MonotonicTime, NodeId, Now, ReplicaStatus, ShardId};
-use zonemeta_replication::{RecoveredReplica, Replica, ReplicaContext, ShardMessage, Standbys};
+use zonemeta_replication::{ReplayedReplica, Replica, ReplicaContext, ShardMessage, Standbys};
 use zonemeta_storage::{LogPosition, StorageResult};
 
 use self::catalog::CatalogCopy;
@@ -132,12 +132,12 @@ impl Worker {
         node: Arc<NodeContext>,
         mut context: ReplicaContext,
         position: LogPosition,
-        replicas: Vec<RecoveredReplica>,
+        replicas: Vec<ReplayedReplica>,
         standbys: Standbys,
     ) -> Worker {
         let shards = replicas
             .into_iter()
-            .map(|recovered| (recovered.get_shard_id(), Shard::new(Replica::new(&mut context, recovered))))
+            .map(|replayed| (replayed.get_shard_id(), Shard::new(Replica::new(&mut context, replayed))))
             .collect();
         let mut worker = Worker {
             index,

@@ -87,8 +87,9 @@ impl Worker {
         if replica.is_some_and(|replica| replica.reject_removed_sender(&mut self.context, &message)) {
             return Ok(());
         }
-        let Some(message) = Replica::handle_survey_message(&mut self.context, replica, message) else {
-            self.advance_survey(shard_id);
+        let Some(message) = Replica::handle_rollback_check_message(&mut self.context, replica, message)
+        else {
+            self.advance_rollback_check(shard_id);
             return Ok(());
         };
         let local_id = replica.map(Replica::get_replica_id);

@@ -136,7 +136,7 @@ impl Worker {
     }
 
     /// A replica's own descriptor decides whether it should vote, because the map may be older. The target of a move
-    /// counts only until the worker has all voters: one that is created later has no survey left when it is promoted.
+    /// counts only until the worker has all voters: one that is created later has no rollback check left when it is promoted.
     fn is_voter_missing(&self) -> bool {
         let node_id = self.context.node_id;
         let is_incomplete = |replica: &Replica| {

@@ -70,7 +70,7 @@ struct Check {
     /// The `awaited_nodes` of each node's latest answer.
     answers: BTreeMap<NodeId, Option<BTreeSet<NodeId>>>,
     /// The peers whose silence proves nothing, each with the suspension of its link from before the absence. After
-    /// a start there are none, because the survey waits for them.
+    /// a start there are none, because the rollback check waits for them.
     required_peers: BTreeMap<NodeId, Option<Suspension>>,
     deadline: Option<MonotonicTime>,
     /// Whether shards that await no node may take part.
@@ -295,7 +295,7 @@ impl Worker {
         }
     }
 
-    /// Returns whether a survey may rely on `arbiter`, which must first report the recoveries that it knows.
+    /// Returns whether a rollback check may rely on `arbiter`, which must first report the recoveries that it knows.
     pub(super) fn require_fence_answer(&mut self, arbiter: NodeId) -> bool {
         let is_missing = |check: &&Check| !check.answers.contains_key(&arbiter);
         let check_id = self.node.lock_fence().check.as_ref().filter(is_missing).map(|check| check.id);

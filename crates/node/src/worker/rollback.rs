@@ -1,4 +1,4 @@
-//! Runs the node's link suspensions and the surveys of the worker's replicas. Worker 0 stores the suspensions and
+//! Runs the node's link suspensions and the rollback checks of the worker's replicas. Worker 0 stores the suspensions and
 //! exchanges the messages with arbiters.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,8 +79,8 @@ impl Worker {
         self.write_coverage();
         self.shards.values().for_each(|shard| shard.replica.discard_stale_bound(&mut self.context));
         if self.context.view.is_started {
-            for shard_id in self.context.rollback.list_surveyed_shards() {
-                self.advance_survey(shard_id);
+            for shard_id in self.context.rollback.list_shards_under_check() {
+                self.advance_rollback_check(shard_id);
             }
         }
     }
@@ -104,11 +104,11 @@ impl Worker {
         self.context.rollback.suspensions.has_departed && self.has_transferred_leaders()
     }
 
-    pub(super) fn advance_survey(&mut self, shard_id: ShardId) {
-        self.update_shard(shard_id, |shard, context, _| shard.replica.advance_survey(context));
+    pub(super) fn advance_rollback_check(&mut self, shard_id: ShardId) {
+        self.update_shard(shard_id, |shard, context, _| shard.replica.advance_rollback_check(context));
     }
 
-    /// Repeats the delegations, which may be lost, and forgets the surveys of replicas that have left.
+    /// Repeats the delegations, which may be lost, and forgets the rollback checks of replicas that have left.
     pub(super) fn refresh_rollback_checks(&mut self) {
         self.delegate_states();
         let mut checks = std::mem::take(&mut self.context.rollback);

@@ -120,7 +120,7 @@ fn replay_mutated_log_records() {
     fuzz_decoder(&prefixes, |bytes| {
         let mut replay = LogReplay::default();
         let is_decoded = replay.replay_write(bytes).is_ok();
-        is_decoded && replay.recover_replicas(&*engine).is_ok()
+        is_decoded && replay.into_replicas(&*engine).is_ok()
     });
 }
 

@@ -64,7 +64,7 @@ fn keep_waiver_of_running_peer_that_is_down() {
 }
 
 #[test]
-fn survey_peer_whose_log_hangs_before_link_is_suspended() {
+fn check_peer_whose_log_hangs_before_link_is_suspended() {
     let (mut cluster, [_, failed, third]) = Cluster::start();
     hang_log(&mut cluster, failed);
     cluster.wait_until("the peer is down", |cluster| {

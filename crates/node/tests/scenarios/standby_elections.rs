@@ -43,7 +43,7 @@ fn elect_rebuilt_voter_with_the_standby_on_its_own_node() {
         cluster.run_for(500 * MILLISECOND);
         [leader, standbys[0]].into_iter().for_each(|node_id| cluster[node_id].power_off());
         cluster.network.remove_all_rules();
-        // The returning voter cannot survey the leader.
+        // The returning voter cannot rollback check the leader.
         cluster.is_waiving_nodes = true;
         cluster[absent].power_on();
         assert_writable_within(&mut cluster, 10 * SECOND, 3);
@@ -63,10 +63,10 @@ fn promote_no_learner_by_an_acknowledgement_from_before_its_restart() {
     [target, third].into_iter().for_each(|node_id| cluster[node_id].power_off());
     cluster.run_for(SECOND);
     start_move(&mut cluster, SHARD, follower, target);
-    let survey_delay = cluster.network.hold_messages(SHARD, Kind::Rollback);
+    let check_delay = cluster.network.hold_messages(SHARD, Kind::Rollback);
     cluster[target].power_on();
     cluster.run_for(2 * SECOND);
-    cluster.network.remove_rule(survey_delay);
+    cluster.network.remove_rule(check_delay);
     cluster.run_for(SECOND);
     assert_writable_within(&mut cluster, SECOND, 2);
     crate::moves::wait_for_move(&mut cluster, SHARD, follower, target);

@@ -1,4 +1,4 @@
-//! Rollbacks in quorums of more than two members, where one can answer a survey before it acknowledges or votes.
+//! Rollbacks in quorums of more than two members, where one can answer a rollback check before it acknowledges or votes.
 
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ fn keep_every_committed_entry_in_the_log_of_a_leader_that_loses_power() {
     let last_entry = inspect_replica(&cluster, leader).unwrap().last_entry;
     assert!(
         last_entry >= committed_entry,
-        "a survey gets {last_entry:?}, but {committed_entry:?} is committed"
+        "a check gets {last_entry:?}, but {committed_entry:?} is committed"
     );
     cluster[follower].cycle_power();
     assert_recovery_without_standbys(&mut cluster);
@@ -145,9 +145,9 @@ fn keep_write_of_returned_leader_whose_only_standby_is_rolled_back() {
     });
     cluster[leader].cycle_power();
     cluster.network.remove_rule(stall);
-    let survey_delay = cluster.network.hold_messages(SHARD, Kind::PreVote);
+    let check_delay = cluster.network.hold_messages(SHARD, Kind::PreVote);
     cluster.run_for(2 * SECOND);
-    cluster.network.remove_rule(survey_delay);
+    cluster.network.remove_rule(check_delay);
     let commit_delay = cluster.network.hold_packets(move |header| {
         header.from == absent && header.to == follower && header.kind == Kind::Append
     });
@@ -156,7 +156,7 @@ fn keep_write_of_returned_leader_whose_only_standby_is_rolled_back() {
     let silence = cluster.network.hold_packets(move |header| header.from == second && header.to != absent);
     cluster.run_for(20 * MILLISECOND);
 
-    // The standby's survey ends before the follower has the term's first entry.
+    // The standby's rollback check ends before the follower has the term's first entry.
     cluster.network.cut_link(absent, second);
     cluster[second].replace_disk(old_disk);
     cluster.network.remove_rule(silence);
@@ -209,7 +209,7 @@ fn keep_write_that_leader_committed_with_rolled_back_standby_on_its_own_node() {
     });
     cluster.run_for(SECOND);
 
-    // The new voter is elected while the survey of the standby on its node is incomplete.
+    // The new voter is elected while the rollback check of the standby on its node is incomplete.
     let campaign_delay = cluster.network.hold_messages(SHARD, Kind::PreVote);
     cluster[leader].cycle_power();
     cluster.run_for(2 * SECOND);
@@ -222,7 +222,7 @@ fn keep_write_that_leader_committed_with_rolled_back_standby_on_its_own_node() {
             .list_packets(start, |header| header.from == shared && header.kind == Kind::PreVote)
             .is_empty()
     });
-    let survey_delay =
+    let check_delay =
         cluster.network.hold_packets(move |header| header.to == shared && header.kind == Kind::Rollback);
     cluster.wait_until("the new voter serves", |cluster| cluster.find_leader(SHARD) == Some(shared));
     cluster.network.hold_packets(move |header| header.to == leader && header.kind == Kind::Append);
@@ -233,7 +233,7 @@ fn keep_write_that_leader_committed_with_rolled_back_standby_on_its_own_node() {
     cluster[first].power_off();
     cluster.run_for(3 * SECOND);
     assert!(!cluster.has_response(request_id));
-    cluster.network.release_packets(survey_delay);
+    cluster.network.release_packets(check_delay);
     cluster.wait_until("the standby has the entry", |cluster| find_standby_entry(cluster, shared) == entry);
     let old_disk = cluster[shared].disk.copy_image();
     cluster.network.isolate_node(shared);
@@ -249,7 +249,7 @@ fn keep_write_that_leader_committed_with_rolled_back_standby_on_its_own_node() {
 }
 
 /// The restored disk has an extra copy from before a split, whose child has since become a voter. The parent's copy is still
-/// a learner, and its survey gets no answer before that of a standby on its node is complete.
+/// a learner, and its rollback check gets no answer before that of a standby on its node is complete.
 #[test]
 fn keep_write_of_child_whose_split_a_learner_beside_a_standby_has_forgotten() {
     let (mut cluster, [leader, follower, third]) =
@@ -282,7 +282,7 @@ fn keep_write_of_child_whose_split_a_learner_beside_a_standby_has_forgotten() {
     [partition, lag].into_iter().for_each(|rule| cluster.network.remove_rule(rule));
     cluster.run_for(5 * SECOND);
 
-    // The standby's survey after a restart has the answers of all three voters.
+    // The standby's rollback check after a restart has the answers of all three voters.
     let cuts = [successor, follower].map(|node_id| cluster.network.cut_link(node_id, third));
     wait_for_standbys(&mut cluster, vec![restored, spare]);
     let answer_delay =

@@ -444,7 +444,7 @@ fn serve_and_finish_rebuild_after_standby_restarts_on_its_target() {
         cluster.run_for(2 * SECOND);
         assert_writable_within(&mut cluster, 2 * SECOND, 3);
         assert!(!cluster.find_replica(leader, SHARD).unwrap().voters.contains(&target));
-        // Its entry is uncommitted during the survey.
+        // Its entry is uncommitted during the rollback check.
         cluster[target].power_off();
         cluster.submit_put(leader, SHARD, "pending", 1);
         cluster[target].power_on();
@@ -540,7 +540,7 @@ fn report_restarted_move_target_as_ready_only_once_it_can_vote() {
         cluster.run_for(move_ms * MILLISECOND);
         [source, target].into_iter().for_each(|node_id| cluster[node_id].power_off());
         cluster.run_for(500 * MILLISECOND);
-        let survey_delay = cluster
+        let check_delay = cluster
             .network
             .hold_packets(move |header| header.kind == Kind::Rollback && header.has_endpoint(target));
         [source, target].into_iter().for_each(|node_id| cluster[node_id].power_on());
@@ -549,7 +549,7 @@ fn report_restarted_move_target_as_ready_only_once_it_can_vote() {
             return false;
         }
         cluster[leader].power_off();
-        cluster.network.remove_rule(survey_delay);
+        cluster.network.remove_rule(check_delay);
         cluster.run_for(10 * SECOND);
         cluster.find_leader(SHARD).is_none()
     };

@@ -5,7 +5,7 @@
 //! to it, so it replicates to them, but neither wins an election nor commits an entry by itself.
 //!
 //! A standby gets an entry or a vote request only after a [voter with a whole vote](Membership::find_whole_voter_value).
-//! That is usually the sender itself. The survey of a rolled-back standby then finds what it has forgotten, although it
+//! That is usually the sender itself. The rollback check of a rolled-back standby then finds what it has forgotten, although it
 //! does not ask every replica that can lead.
 
 use raft::prelude::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, Message};
@@ -47,7 +47,7 @@ impl RaftNode {
     }
 
     /// Whether this replica counts the shared vote only with both standbys, so that its quorums remain quorums if one
-    /// is rolled back. Before version 6, a standby's survey may take a suspended link for a voter's answer.
+    /// is rolled back. Before version 6, a standby's rollback check may take a suspended link for a voter's answer.
     pub fn needs_both_standbys(&self) -> bool {
         self.cluster_version < VERSION_6 && self.membership.is_unknown_to_standbys(self.get_replica_id())
     }
@@ -106,7 +106,7 @@ impl RaftNode {
                     .map_or(0, |matched| matched.1),
             }
         });
-        // Standbys can elect a rolled-back voter without this leader's survey, so its answer to theirs must cover its commits.
+        // Standbys can elect a rolled-back voter without this leader's rollback check, so its answer to theirs must cover its commits.
         let index =
             if self.membership.standbys.is_empty() { index } else { index.min(raft.raft_log.persisted) };
         if raft.raft_log.maybe_commit(index, term) && raft.should_bcast_commit() {

@@ -14,9 +14,9 @@ use crate::log_store::LogStore;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::range_claims::RowOrigin;
 use crate::replica_rows::{AppliedState, ReplicaHeader};
-use crate::{RecoveredReplica, ReplicaContext, ReplicaId, ShardMessage, row_keys};
+use crate::{ReplayedReplica, ReplicaContext, ReplicaId, ShardMessage, row_keys};
 
-/// Recovery ignores the log of a replica that the engine lacks, so a replica must not vote before its header is
+/// Replay ignores the log of a replica that the engine lacks, so a replica must not vote before its header is
 /// flushed.
 pub(super) enum HeaderState {
     Durable,
@@ -82,8 +82,8 @@ impl Replica {
         if !claim_empty_range(context, &header, &applied, is_new_shard, previous_origin)? {
             return Ok(None);
         }
-        let recovered = RecoveredReplica::new(header, applied, VoteState::default(), LogStore::default());
-        Ok(Some(Replica { header_state: HeaderState::Unflushed, ..Replica::new(context, recovered) }))
+        let replayed = ReplayedReplica::new(header, applied, VoteState::default(), LogStore::default());
+        Ok(Some(Replica { header_state: HeaderState::Unflushed, ..Replica::new(context, replayed) }))
     }
 
     pub(super) fn handle_missing_voter(&self, context: &mut ReplicaContext, from: ReplicaId) {

@@ -151,7 +151,7 @@ impl Replica {
                 || follower.is_some_and(|follower| follower.latency.is_expected()))
     }
 
-    /// Whether the follower has answered since its node's latest start or failure, which takes a complete survey.
+    /// Whether the follower has answered since its node's latest start or failure, which takes a complete rollback check.
     pub(super) fn is_follower_bound(&self, context: &ReplicaContext, id: ReplicaId) -> bool {
         let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(id));
         follower.is_some_and(|follower| follower.find_promise_expiry(context).is_some())

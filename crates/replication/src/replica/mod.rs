@@ -66,7 +66,7 @@ use crate::command::Command;
 use crate::consensus::{RaftNode, RaftRole};
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
-use crate::{Proposal, RecoveredReplica, ReplicaContext, ReplicaId, ShardMessage};
+use crate::{Proposal, ReplayedReplica, ReplicaContext, ReplicaId, ShardMessage};
 
 /// The result of a [`crate::ReplicaJob`].
 pub struct JobOutput(JobResult);
@@ -119,7 +119,7 @@ pub struct Replica {
     /// Every replica has the entries up to this index, so none will ask for them.
     replicated_index: u64,
     /// The end of the log with which the replica started.
-    recovered_log_end: crate::rollback::LogEnd,
+    replayed_log_end: crate::rollback::LogEnd,
     verification: Option<ReplicaDigest>,
     row_repair: RowRepair,
     source_scrubs: source_scrub::SourceScrubs,
@@ -129,8 +129,8 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn new(context: &mut ReplicaContext, recovered: RecoveredReplica) -> Replica {
-        let RecoveredReplica { header, applied, history, vote_state, log, archive, is_in_shared_log } =
+    pub fn new(context: &mut ReplicaContext, recovered: ReplayedReplica) -> Replica {
+        let ReplayedReplica { header, applied, history, vote_state, log, archive, is_in_shared_log } =
             recovered;
         context.rollback.register_replica(&header.descriptor, header.replica_id);
         header.membership.assert_invariants();
@@ -140,7 +140,7 @@ impl Replica {
             header_state: HeaderState::Durable,
             applied,
             history,
-            recovered_log_end: raft.get_log_end(),
+            replayed_log_end: raft.get_log_end(),
             raft,
             archive,
             unsynced: VecDeque::new(),
@@ -249,7 +249,7 @@ impl Replica {
             Body::StandbyResponse(response) => self.handle_standby_response(context, from, response),
             Body::StandbyAppend(_) => {}
             Body::MissingVoter => self.handle_missing_voter(context, from),
-            Body::Rollback(_) => unreachable!("ReplicaContext::handle_survey_message takes these"),
+            Body::Rollback(_) => unreachable!("ReplicaContext::handle_rollback_check_message takes these"),
             // The worker handles these, because they concern the replica's existence.
             Body::CreateVoter(_)
             | Body::CheckMembership

@@ -1,4 +1,4 @@
-//! Races between tails, snapshots and surveys that need an exact order of inputs at one replica.
+//! Races between tails, snapshots and rollback checks that need an exact order of inputs at one replica.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,16 +25,16 @@ fn start_voter(node_id: u16, terms: &[u64]) -> (Replica, ReplicaContext) {
     let (engine, node_id) = (Arc::new(MemoryEngine::default()), NodeId(node_id));
     let get_disk_id = |node_id: NodeId| DiskId(node_id.0.into());
     create_initial_replicas(&*engine, node_id, [&shard].into_iter(), get_disk_id).unwrap();
-    let mut recovered = LogReplay::default().recover_replicas(&*engine).unwrap().remove(0);
-    recovered.log.append_entries(INITIAL_ENTRY.index + 1, build_entries(terms));
-    recovered.vote_state.term = 5;
+    let mut replayed = LogReplay::default().into_replicas(&*engine).unwrap().remove(0);
+    replayed.log.append_entries(INITIAL_ENTRY.index + 1, build_entries(terms));
+    replayed.vote_state.term = 5;
     let controller = ShardDescriptor::default();
     let map =
         ClusterMap { cluster_id: ClusterId(1), version: 1, nodes: vec![], controller, shards: vec![shard] };
     let (settings, view) = Default::default();
     let mut context =
         ReplicaContext::new(node_id, get_disk_id(node_id), settings, engine, view, map.into(), 0);
-    (Replica::new(&mut context, recovered), context)
+    (Replica::new(&mut context, replayed), context)
 }
 
 fn mark_first_node_live(context: &mut ReplicaContext) {
@@ -144,7 +144,7 @@ fn refuse_a_snapshot_older_than_the_last_checkpoint() {
 }
 
 #[test]
-fn survey_again_when_a_leader_has_replaced_the_entry_that_set_the_bound() {
+fn check_again_when_a_leader_has_replaced_the_entry_that_set_the_bound() {
     let (mut replica, mut context) = start_voter(2, &[2]);
     mark_first_node_live(&mut context);
     let mut deliver_answer = |context: &mut ReplicaContext, node_id, terms: &[u64]| {
@@ -154,8 +154,12 @@ fn survey_again_when_a_leader_has_replaced_the_entry_that_set_the_bound() {
             Body::Rollback(RollbackMessage::Answer { nonce: 0, state, delegated_states: vec![] }.into());
         let (from, (shard_id, to)) = (voter.get_replica_id(), replica.get_key());
         replica.discard_stale_bound(context);
-        Replica::handle_survey_message(context, Some(&replica), ShardMessage { shard_id, from, to, body });
-        replica.advance_survey(context);
+        Replica::handle_rollback_check_message(
+            context,
+            Some(&replica),
+            ShardMessage { shard_id, from, to, body },
+        );
+        replica.advance_rollback_check(context);
         replica.is_current(context)
     };
     assert!(!deliver_answer(&mut context, 1, &[3]));
@@ -174,12 +178,12 @@ fn follow_a_transfer_order_only_with_a_log_that_has_reached_the_bound() {
             let (from, state) = (voter.get_replica_id(), voter.build_voter_state(&voter_context));
             let body =
                 Body::Rollback(RollbackMessage::Answer { nonce: 0, state, delegated_states: vec![] }.into());
-            Replica::handle_survey_message(
+            Replica::handle_rollback_check_message(
                 &mut context,
                 Some(&replica),
                 ShardMessage { shard_id, from, to, body },
             );
-            replica.advance_survey(&mut context);
+            replica.advance_rollback_check(&mut context);
         }
         let from = start_voter(1, &[]).0.get_replica_id();
         let body = Body::Raft(RaftMessage { kind: Kind::TimeoutNow, term: 5, ..RaftMessage::default() });
@@ -213,11 +217,11 @@ fn await_the_new_voter_in_the_answer_of_a_replica_whose_tail_start_is_unflushed(
         let body =
             Body::Rollback(RollbackMessage::Answer { nonce: 0, state, delegated_states: vec![] }.into());
         let message = ShardMessage { shard_id, from, to, body };
-        Replica::handle_survey_message(&mut context, Some(&replica), message);
-        replica.advance_survey(&mut context);
+        Replica::handle_rollback_check_message(&mut context, Some(&replica), message);
+        replica.advance_rollback_check(&mut context);
     }
     assert!(!replica.is_current(&context));
-    assert!(replica.iter_surveyed_nodes(&context).any(|node_id| node_id == NodeId(4)));
+    assert!(replica.iter_queried_nodes(&context).any(|node_id| node_id == NodeId(4)));
 }
 
 #[test]

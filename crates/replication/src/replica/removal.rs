@@ -104,7 +104,7 @@ impl Replica {
         members
             .chain(self.header.descriptor.iter_replica_nodes())
             .chain(mapped.copied())
-            .chain(self.iter_surveyed_nodes(context))
+            .chain(self.iter_queried_nodes(context))
             .chain(self.iter_standby_nodes(context))
     }
 

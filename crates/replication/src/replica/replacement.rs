@@ -67,7 +67,7 @@ impl Replica {
         }
         let promotion = self.iter_promotions(context).find(|(learner, voter)| {
             let is_disk_lost = voter.id.get_node_id() == learner.id.get_node_id();
-            // A voter's survey needs both other voters, and a learner's does not.
+            // A voter's rollback check needs both other voters, and a learner's does not.
             let is_reachable = |other: &Member| {
                 [local_id, voter.id].contains(&other.id) || Self::find_live_member(context, other).is_some()
             };

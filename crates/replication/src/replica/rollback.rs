@@ -31,20 +31,20 @@ impl LocalVoter for Replica {
 
 impl Replica {
     /// Call with each message before its dispatch. `local` is the worker's replica of the shard, with any ID.
-    /// Returns the message unless it belongs to a survey.
-    pub fn handle_survey_message(
+    /// Returns the message unless it belongs to a rollback check.
+    pub fn handle_rollback_check_message(
         context: &mut ReplicaContext,
         local: Option<&Replica>,
         message: ShardMessage,
     ) -> Option<ShardMessage> {
-        context.handle_survey_message(local, message)
+        context.handle_rollback_check_message(local, message)
     }
 
     pub(crate) fn get_key(&self) -> ReplicaKey {
         (self.get_shard_id(), self.header.replica_id)
     }
 
-    pub(super) fn is_surveyed(&self, context: &ReplicaContext) -> bool {
+    pub(super) fn is_under_check(&self, context: &ReplicaContext) -> bool {
         context.rollback.find_bound(self.get_key()).is_some()
     }
 
@@ -82,15 +82,15 @@ impl Replica {
         }
     }
 
-    /// Call at each tick while the shard has a survey, and after each of its messages.
-    pub fn advance_survey(&mut self, context: &mut ReplicaContext) {
-        if self.is_surveyed(context)
-            || !context.advance_survey(self.get_key(), Some(self.build_voter_state(context)))
+    /// Call at each tick while the shard has a rollback check, and after each of its messages.
+    pub fn advance_rollback_check(&mut self, context: &mut ReplicaContext) {
+        if self.is_under_check(context)
+            || !context.advance_rollback_check(self.get_key(), Some(self.build_voter_state(context)))
         {
             return;
         }
-        let bound = context.rollback.find_bound(self.get_key()).expect("the survey is complete");
-        tracing::debug!(shard_id = self.get_shard_id().0, ?bound, "surveyed the other voters");
+        let bound = context.rollback.find_bound(self.get_key()).expect("the check is complete");
+        tracing::debug!(shard_id = self.get_shard_id().0, ?bound, "checked the other voters");
         self.restore_complete_voters(context.rollback.take_complete_voters(self.get_key()));
         self.raft.become_follower(bound.term);
         self.election = Default::default();
@@ -179,7 +179,7 @@ impl Replica {
             && self.has_live_quorum(context)
             && !self.is_serving(context, context.now.monotonic)
         {
-            // The survey of a standby waits for these.
+            // The rollback check of a standby waits for these.
             let voters = membership.iter_voters().filter(|voter| !membership.is_absent(voter.id));
             node_ids.extend(voters.map(|voter| voter.id.get_node_id()));
         }
@@ -197,8 +197,8 @@ impl Replica {
         select_down_nodes(context, node_ids)
     }
 
-    /// A survey may need voters that the replica's own membership lacks.
-    pub(super) fn iter_surveyed_nodes(&self, context: &ReplicaContext) -> impl Iterator<Item = NodeId> {
+    /// A rollback check may need voters that the replica's own membership lacks.
+    pub(super) fn iter_queried_nodes(&self, context: &ReplicaContext) -> impl Iterator<Item = NodeId> {
         context.rollback.iter_awaited_nodes(self.get_key())
     }
 }

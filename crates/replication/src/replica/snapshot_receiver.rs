@@ -15,7 +15,7 @@ use crate::log_record::EntryId;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{self, ReplicaHeader};
 use crate::snapshot::{SnapshotChunk, SnapshotOffer};
-use crate::{RecoveredReplica, ReplicaContext, ReplicaId, ReplicaJob, row_keys};
+use crate::{ReplayedReplica, ReplicaContext, ReplicaId, ReplicaJob, row_keys};
 
 impl Replica {
     pub(super) fn handle_snapshot_offer(
@@ -195,9 +195,9 @@ impl Replica {
         tracing::debug!(shard_id, log_index = offer.applied.entry.index, "installed a snapshot");
         let header = build_header(self.header.replica_id, &offer);
         let (vote_state, log) = self.raft.take_stored_state();
-        let recovered = RecoveredReplica {
+        let recovered = ReplayedReplica {
             archive: self.archive,
-            ..RecoveredReplica::new(header, offer.applied, vote_state, log)
+            ..ReplayedReplica::new(header, offer.applied, vote_state, log)
         };
         let election = std::mem::take(&mut self.election);
         *self = Replica { tail: self.end_tail(), election, ..Replica::new(context, recovered) };

@@ -22,11 +22,11 @@ use crate::command::Command;
 use crate::log_record::{EntryId, VoteState};
 use crate::log_store::LogStore;
 use crate::replica_rows::{AppliedState, INITIAL_ENTRY, ReplicaHeader};
-use crate::{RecoveredReplica, ReplicaContext, row_keys};
+use crate::{ReplayedReplica, ReplicaContext, row_keys};
 
 /// A replica that a split or a quorum recovery has created in the engine, and that no worker runs yet.
 pub struct ChildReplica {
-    recovered: RecoveredReplica,
+    recovered: ReplayedReplica,
     pub parent_id: ShardId,
     /// The log write of the parent's worker that must be synced before the child starts.
     pub write_number: u64,
@@ -36,7 +36,7 @@ pub struct ChildReplica {
 
 impl ChildReplica {
     pub(super) fn new(header: ReplicaHeader, applied: AppliedState, parent_id: ShardId) -> ChildReplica {
-        let recovered = RecoveredReplica::new(header, applied, VoteState::default(), LogStore::default());
+        let recovered = ReplayedReplica::new(header, applied, VoteState::default(), LogStore::default());
         ChildReplica { recovered, parent_id, write_number: 0, parent_timers: None }
     }
 

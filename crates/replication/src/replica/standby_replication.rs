@@ -51,7 +51,7 @@ impl Replica {
         else {
             return false;
         };
-        // A voter that has restarted is live before its survey lets it answer.
+        // A voter that has restarted is live before its rollback check lets it answer.
         let is_responsive = |voter: &Member| {
             Self::find_live_member(context, voter).is_some_and(|peer| !peer.is_draining)
                 && self.is_follower_bound(context, voter.id)
@@ -106,7 +106,7 @@ impl Replica {
         self.get_standby_progress().iter().all(|standby| self.is_standby_idle(context, standby))
     }
 
-    /// Like a replica, a standby that holds a membership change must know all earlier ones. Its answer to a survey
+    /// Like a replica, a standby that holds a membership change must know all earlier ones. Its answer to a rollback check
     /// would otherwise hide them.
     fn lacks_configuration(&self, standby: &StandbyProgress) -> bool {
         standby.response.configuration_index < self.raft.get_reconfiguration_index()

@@ -32,7 +32,7 @@ use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
 use crate::rollback::Configuration;
 use crate::snapshot::SnapshotOffer;
-use crate::{RecoveredReplica, ReplicaContext, ReplicaId};
+use crate::{ReplayedReplica, ReplicaContext, ReplicaId};
 
 pub(crate) const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
 /// A follower that lacks fewer retained bytes receives them sooner than it could start a tail.
@@ -380,7 +380,7 @@ impl Replica {
         tracing::debug!(shard_id = self.get_shard_id().0, log_index = index, "started a tail");
         context.tail_count += 1;
         let vote_state = self.raft.get_vote_state();
-        let recovered = RecoveredReplica::new(self.header.clone(), applied, vote_state, LogStore::default());
+        let recovered = ReplayedReplica::new(self.header.clone(), applied, vote_state, LogStore::default());
         *self = Replica {
             history: self.history.clone(),
             archive: self.archive,
@@ -420,9 +420,9 @@ impl Replica {
         header.put_row(&mut builder);
         applied.put_row(self.get_shard_id(), &mut builder);
         context.engine.write(&[builder.take_batch()])?;
-        let recovered = RecoveredReplica {
+        let recovered = ReplayedReplica {
             archive: self.archive,
-            ..RecoveredReplica::new(header, applied, vote_state, log)
+            ..ReplayedReplica::new(header, applied, vote_state, log)
         };
         *self = Replica {
             history: self.history.clone(),

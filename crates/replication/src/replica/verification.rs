@@ -84,7 +84,7 @@ impl Replica {
 
     /// The engine holds exactly the applied entries. Nobody waits for the digest of an entry that a start replays.
     pub(super) fn start_digest(&mut self, context: &mut ReplicaContext) {
-        if (self.applied.entry.term, self.applied.entry.index) <= self.recovered_log_end {
+        if (self.applied.entry.term, self.applied.entry.index) <= self.replayed_log_end {
             return;
         }
         self.verification.take_if(|digest| *digest == ReplicaDigest::NOT_STARTED);

@@ -1,4 +1,4 @@
-//! The questions of a survey, and their answers.
+//! The questions of a rollback check, and their answers.
 
 use std::time::Duration;
 
@@ -40,8 +40,8 @@ pub(crate) struct Query {
 impl ReplicaContext {
     /// Call with each message before its dispatch. `local` is the worker's replica of the shard, with any ID,
     /// or its standby if the message is for one.
-    /// Returns the message unless it belongs to a survey.
-    pub(crate) fn handle_survey_message(
+    /// Returns the message unless it belongs to a rollback check.
+    pub(crate) fn handle_rollback_check_message(
         &mut self,
         local: Option<&impl LocalVoter>,
         message: ShardMessage,
@@ -52,10 +52,10 @@ impl ReplicaContext {
             && !message.to.is_standby()
             && !self.tombstones.is_removed(key.0, key.1);
         if is_missing && self.rollback.find_bound(key).is_none() {
-            self.rollback.surveys.entry(key).or_default();
+            self.rollback.pending_checks.entry(key).or_default();
         }
-        if let Some(survey) = self.rollback.surveys.get_mut(&key) {
-            survey.senders.insert(from);
+        if let Some(check) = self.rollback.pending_checks.get_mut(&key) {
+            check.senders.insert(from);
         }
         let remaining = match message.body {
             Body::Rollback(body) => {
@@ -65,7 +65,7 @@ impl ReplicaContext {
             _ => Some(message),
         };
         if is_missing {
-            self.advance_survey(key, None);
+            self.advance_rollback_check(key, None);
         }
         remaining
     }
@@ -80,14 +80,14 @@ impl ReplicaContext {
         match message {
             RollbackMessage::Query(query) => self.answer_query(local, key, from, query),
             RollbackMessage::Answer { nonce, state, delegated_states } => {
-                if let Some(survey) =
-                    self.rollback.surveys.get_mut(&key).filter(|_| nonce == self.rollback.nonce)
+                if let Some(check) =
+                    self.rollback.pending_checks.get_mut(&key).filter(|_| nonce == self.rollback.nonce)
                 {
-                    survey.states.insert(from, state);
+                    check.states.insert(from, state);
                     let delegated = delegated_states.into_iter().map(|state| (state.replica_id, state));
                     // The delegating voter may since have followed another leader, whose entries a standby took too.
-                    survey.delegated_states.extend(delegated.filter(|_| !key.1.is_standby()));
-                    survey.delegated_states.retain(|id, _| !survey.states.contains_key(id));
+                    check.delegated_states.extend(delegated.filter(|_| !key.1.is_standby()));
+                    check.delegated_states.retain(|id, _| !check.states.contains_key(id));
                 }
             }
             RollbackMessage::AnswerToStandby { nonce, state, change_horizon } => {
@@ -146,33 +146,37 @@ impl ReplicaContext {
             .is_some_and(|shard| shard.generation > query.generation && !shard.nodes.contains(&self.node_id))
     }
 
-    /// Completes the replica's survey, or asks for what it lacks. Returns whether this call has completed it.
-    pub(crate) fn advance_survey(&mut self, key: ReplicaKey, local_state: Option<VoterState>) -> bool {
-        let Some(survey) = self.rollback.surveys.get_mut(&key) else { return false };
-        survey.states.extend(local_state.map(|state| (key.1, state)));
-        survey.accept_delegated_states(&self.rollback.suspensions.confirmed_keys);
-        let is_complete = self.rollback.complete_survey(self.now.monotonic, key);
+    /// Completes the replica's rollback check, or asks for what it lacks. Returns whether this call has completed it.
+    pub(crate) fn advance_rollback_check(
+        &mut self,
+        key: ReplicaKey,
+        local_state: Option<VoterState>,
+    ) -> bool {
+        let Some(check) = self.rollback.pending_checks.get_mut(&key) else { return false };
+        check.states.extend(local_state.map(|state| (key.1, state)));
+        check.accept_delegated_states(&self.rollback.suspensions.confirmed_keys);
+        let is_complete = self.rollback.complete_check(self.now.monotonic, key);
         self.send_queries(key);
         is_complete
     }
 
     /// Voters that have answered are asked again, because they may have learned of a later membership since.
     fn send_queries(&mut self, key: ReplicaKey) {
-        let Some(survey) = self.rollback.surveys.get_mut(&key) else { return };
+        let Some(check) = self.rollback.pending_checks.get_mut(&key) else { return };
         let (now, nonce) = (self.now.monotonic, self.rollback.nonce);
-        let configuration = survey.find_latest_configuration();
+        let configuration = check.find_latest_configuration();
         let generation = configuration.map_or(0, |configuration| configuration.generation);
         let membership =
             configuration.map(|configuration| configuration.membership.clone()).unwrap_or_default();
         let mut queries = Vec::new();
         let members = || membership.members.iter().chain(&membership.standbys);
-        for id in members().map(|member| member.id).chain(survey.senders.iter().copied()) {
+        for id in members().map(|member| member.id).chain(check.senders.iter().copied()) {
             let is_due =
-                survey.queried_at.get(&id).is_none_or(|&queried_at| now - queried_at >= QUERY_INTERVAL);
+                check.queried_at.get(&id).is_none_or(|&queried_at| now - queried_at >= QUERY_INTERVAL);
             // An answer needs no sync, so a peer whose disk hangs gives one. A peer that is starting drops the query.
             let peer = self.view.find_peer(id.get_node_id()).filter(|peer| peer.incarnation.is_some());
             if is_due && peer.is_some_and(|peer| peer.is_live || peer.is_down(now)) {
-                survey.queried_at.insert(id, now);
+                check.queried_at.insert(id, now);
                 let disk_id = members().find(|member| member.id == id).map(|member| member.disk_id);
                 queries.push((id, Query { nonce, disk_id, generation }));
             }

@@ -1,8 +1,8 @@
 //! Keeps a disk that has returned to an earlier state from breaking the promises of its replicas.
 //!
 //! No node can tell whether its disk is the latest. After each start, a replica therefore takes no part in Raft
-//! until a *survey* of the other voters has bounded what it may have forgotten. It then adopts the highest term,
-//! votes only in later ones, and only for a log that is as up to date as every surveyed one. It is *current* once
+//! until a *rollback check* of the other voters has bounded what it may have forgotten. It then adopts the highest term,
+//! votes only in later ones, and only for a log that is as up to date as every checked one. It is *current* once
 //! its own log is.
 //!
 //! An unreachable voter is not needed if the link between the two nodes was suspended at the start
@@ -13,8 +13,8 @@
 //!
 //! docs/rollback.md has the argument.
 
+mod check;
 mod messages;
-mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -22,19 +22,19 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use zonemeta_liveness::{Suspension, SuspensionKey, SuspensionView};
 use zonemeta_protocol::{MonotonicTime, NodeId, PositionRange, ShardDescriptor, ShardId, VERSION_6};
 
+use self::check::RollbackCheck;
+pub(crate) use self::check::{Bound, Configuration, DelegatedState, LogEnd, VoterState};
 pub(crate) use self::messages::RollbackMessage;
-use self::survey::Survey;
-pub(crate) use self::survey::{Bound, Configuration, DelegatedState, LogEnd, VoterState};
 use crate::log_record::CompleteVoter;
 use crate::membership::{Member, Membership};
 use crate::{LogRecord, Replica, ReplicaContext, ReplicaId, Standbys};
 
 pub(crate) type ReplicaKey = (ShardId, ReplicaId);
 
-/// A leader may since have replaced the entry that set a bound. A new survey delays a vote, so this exceeds an election.
+/// A leader may since have replaced the entry that set a bound. A new rollback check delays a vote, so this exceeds an election.
 const BOUND_REFRESH_INTERVAL: std::time::Duration = std::time::Duration::from_secs(5);
 
-/// A replica or a standby, as it answers the surveys of others.
+/// A replica or a standby, as it answers the rollback checks of others.
 pub(crate) trait LocalVoter {
     fn get_replica_id(&self) -> ReplicaId;
     fn build_voter_state(&self, context: &ReplicaContext) -> VoterState;
@@ -44,22 +44,22 @@ pub(crate) trait LocalVoter {
 /// later splits are covered too. A standby has an empty range.
 pub type CoveredReplicas = BTreeMap<SuspensionKey, BTreeMap<ReplicaKey, PositionRange>>;
 
-/// What completed surveys have shown about shards at the start of the process. The workers of a node share it.
+/// What completed rollback checks have shown about shards at the start of the process. The workers of a node share it.
 #[derive(Default)]
-pub struct SurveyedShards {
+pub struct ShardsUnderCheck {
     /// Ranges that no split had divided.
     unsplit_ranges: Mutex<BTreeMap<ShardId, PositionRange>>,
-    /// From the surveys of standbys.
+    /// From the rollback checks of standbys.
     memberships: Mutex<BTreeMap<ShardId, Membership>>,
-    /// The local learners that had not been promoted, according to the survey of a standby.
+    /// The local learners that had not been promoted, according to the rollback check of a standby.
     learners: Mutex<BTreeSet<ReplicaKey>>,
-    /// From the log, for the replicas that have not completed a survey. A replica may have granted a tail since that.
+    /// From the log, for the replicas that have not completed a rollback check. A replica may have granted a tail since that.
     complete_voters: Mutex<BTreeMap<ReplicaKey, Vec<CompleteVoter>>>,
 }
 
-impl SurveyedShards {
-    pub fn new(complete_voters: BTreeSet<CompleteVoter>) -> SurveyedShards {
-        let shards = SurveyedShards::default();
+impl ShardsUnderCheck {
+    pub fn new(complete_voters: BTreeSet<CompleteVoter>) -> ShardsUnderCheck {
+        let shards = ShardsUnderCheck::default();
         for voter in complete_voters {
             shards.lock_complete_voters().entry(voter.observer).or_default().push(voter);
         }
@@ -96,11 +96,11 @@ fn covers_replica(
         || !key.1.is_standby() && covered.values().any(|parent| is_split_from(range, parent))
 }
 
-/// The surveys of one worker. They also run for replicas that do not exist yet, which a rollback may have erased.
+/// The rollback checks of one worker. They also run for replicas that do not exist yet, which a rollback may have erased.
 #[derive(Default)]
 pub struct RollbackChecks {
     pub suspensions: SuspensionView,
-    surveyed_shards: Arc<SurveyedShards>,
+    shards_under_check: Arc<ShardsUnderCheck>,
     /// From this time on the node counts as absent, and every shard is fenced.
     pub unfenced_until: MonotonicTime,
     /// The shards that an operator may have recovered while this node was absent, with the nodes that would know.
@@ -109,10 +109,10 @@ pub struct RollbackChecks {
     pub controller_era: u64,
     /// Of the incarnation.
     pub(crate) nonce: u64,
-    surveys: BTreeMap<ReplicaKey, Survey>,
-    completed_surveys: BTreeMap<ReplicaKey, Survey>,
+    pending_checks: BTreeMap<ReplicaKey, RollbackCheck>,
+    completed_checks: BTreeMap<ReplicaKey, RollbackCheck>,
     bounds: BTreeMap<ReplicaKey, Bound>,
-    recovered_coverage: Arc<CoveredReplicas>,
+    replayed_coverage: Arc<CoveredReplicas>,
     logged_coverage: CoveredReplicas,
     logged_complete_voters: Vec<CompleteVoter>,
     /// By shard, suspended peer and delegating node.
@@ -122,8 +122,8 @@ pub struct RollbackChecks {
 /// One shard's part of [`RollbackChecks`], while the shard moves to another worker.
 pub struct ShardChecks {
     delegated_states: BTreeMap<(ShardId, NodeId, NodeId), DelegatedState>,
-    surveys: BTreeMap<ReplicaKey, Survey>,
-    completed_surveys: BTreeMap<ReplicaKey, Survey>,
+    pending_checks: BTreeMap<ReplicaKey, RollbackCheck>,
+    completed_checks: BTreeMap<ReplicaKey, RollbackCheck>,
     bounds: BTreeMap<ReplicaKey, Bound>,
 }
 
@@ -131,18 +131,18 @@ impl RollbackChecks {
     pub fn new(
         nonce: u64,
         suspensions: SuspensionView,
-        surveyed_shards: Arc<SurveyedShards>,
-        recovered_coverage: Arc<CoveredReplicas>,
+        shards_under_check: Arc<ShardsUnderCheck>,
+        replayed_coverage: Arc<CoveredReplicas>,
     ) -> RollbackChecks {
-        let logged_coverage = CoveredReplicas::clone(&recovered_coverage);
+        let logged_coverage = CoveredReplicas::clone(&replayed_coverage);
         let logged_complete_voters =
-            surveyed_shards.lock_complete_voters().values().flatten().copied().collect();
+            shards_under_check.lock_complete_voters().values().flatten().copied().collect();
         RollbackChecks {
             logged_complete_voters,
             nonce,
             suspensions,
-            surveyed_shards,
-            recovered_coverage,
+            shards_under_check,
+            replayed_coverage,
             logged_coverage,
             ..RollbackChecks::default()
         }
@@ -161,20 +161,20 @@ impl RollbackChecks {
         let is_moving = |key: &ReplicaKey| key.0 == shard_id && !key.1.is_standby();
         ShardChecks {
             delegated_states: self.delegated_states.extract_if(.., |key, _| key.0 == shard_id).collect(),
-            surveys: self.surveys.extract_if(.., |key, _| is_moving(key)).collect(),
-            completed_surveys: self.completed_surveys.extract_if(.., |key, _| is_moving(key)).collect(),
+            pending_checks: self.pending_checks.extract_if(.., |key, _| is_moving(key)).collect(),
+            completed_checks: self.completed_checks.extract_if(.., |key, _| is_moving(key)).collect(),
             bounds: self.bounds.extract_if(.., |key, _| is_moving(key)).collect(),
         }
     }
 
     pub fn add_shard_checks(&mut self, checks: ShardChecks) {
         self.delegated_states.extend(checks.delegated_states);
-        self.surveys.extend(checks.surveys);
-        self.completed_surveys.extend(checks.completed_surveys);
+        self.pending_checks.extend(checks.pending_checks);
+        self.completed_checks.extend(checks.completed_checks);
         self.bounds.extend(checks.bounds);
     }
 
-    /// Returns `None` until the replica's survey is complete.
+    /// Returns `None` until the replica's rollback check is complete.
     pub(crate) fn find_bound(&self, key: ReplicaKey) -> Option<Bound> {
         self.bounds.get(&key).copied()
     }
@@ -182,63 +182,63 @@ impl RollbackChecks {
     /// A shard that a split created after the process started has no past to forget.
     pub(crate) fn register_replica(&mut self, descriptor: &ShardDescriptor, replica_id: ReplicaId) {
         let key = (descriptor.id, replica_id);
-        let ranges = self.surveyed_shards.lock_ranges();
+        let ranges = self.shards_under_check.lock_ranges();
         if ranges.values().any(|range| is_split_from(&descriptor.range, range)) {
-            self.surveys.remove(&key);
+            self.pending_checks.remove(&key);
             self.bounds.insert(key, Bound::default());
         } else if !self.bounds.contains_key(&key) {
-            self.surveys.entry(key).or_default();
+            self.pending_checks.entry(key).or_default();
         }
     }
 
     /// Returns the voters that the replica had logged as complete, and to which it has sent nothing since, each with its
     /// term. Later calls return none.
     pub(crate) fn take_complete_voters(&self, key: ReplicaKey) -> Vec<(ReplicaId, u64)> {
-        let voters = self.surveyed_shards.lock_complete_voters().remove(&key).into_iter().flatten();
+        let voters = self.shards_under_check.lock_complete_voters().remove(&key).into_iter().flatten();
         let confirmed = voters.filter(|voter| self.suspensions.confirmed_keys.contains(&voter.suspension));
         confirmed.map(|voter| (voter.voter_id, voter.term)).collect()
     }
 
     /// `sender` may know a later membership.
-    pub(crate) fn start_survey(&mut self, key: ReplicaKey, sender: ReplicaId) {
-        self.surveys.entry(key).or_default().senders.insert(sender);
+    pub(crate) fn start_rollback_check(&mut self, key: ReplicaKey, sender: ReplicaId) {
+        self.pending_checks.entry(key).or_default().senders.insert(sender);
     }
 
-    pub(crate) fn has_survey(&self, key: ReplicaKey) -> bool {
-        self.surveys.contains_key(&key)
+    pub(crate) fn has_rollback_check(&self, key: ReplicaKey) -> bool {
+        self.pending_checks.contains_key(&key)
     }
 
-    pub fn list_surveyed_shards(&self) -> Vec<ShardId> {
-        self.surveys.keys().map(|&(shard_id, _)| shard_id).collect()
+    pub fn list_shards_under_check(&self) -> Vec<ShardId> {
+        self.pending_checks.keys().map(|&(shard_id, _)| shard_id).collect()
     }
 
-    /// Iterates over the suspensions of other nodes that a survey needs confirmed.
+    /// Iterates over the suspensions of other nodes that a rollback check needs confirmed.
     pub fn iter_unconfirmed_suspensions(&self) -> impl Iterator<Item = &Suspension> {
-        self.surveys
+        self.pending_checks
             .values()
-            .flat_map(|survey| survey.delegated_states.values())
+            .flat_map(|check| check.delegated_states.values())
             .map(|state| &state.suspension)
     }
 
     fn list_awaited_voters(&self, key: ReplicaKey) -> Option<Vec<Member>> {
-        let survey = self.surveys.get(&key)?;
-        let range = survey.find_unsplit_range()?;
+        let check = self.pending_checks.get(&key)?;
+        let range = check.find_unsplit_range()?;
         // A replica that was no voter before the start has never voted. It cannot ask the standby on its own node.
         if self
-            .surveyed_shards
+            .shards_under_check
             .lock_memberships()
             .get(&key.0)
             .is_some_and(|known| !known.has_allocated(key.1))
-            || self.surveyed_shards.lock_learners().contains(&key)
+            || self.shards_under_check.lock_learners().contains(&key)
         {
             return Some(Vec::new());
         }
-        survey.list_awaited_voters(key.1, &self.suspensions, |node_id| self.is_covered(key, range, node_id))
+        check.list_awaited_voters(key.1, &self.suspensions, |node_id| self.is_covered(key, range, node_id))
     }
 
     /// Whether the replica has sent `node_id` nothing that its disk lacks.
     fn is_covered(&self, key: ReplicaKey, range: &PositionRange, node_id: NodeId) -> bool {
-        self.recovered_coverage.iter().any(|(suspension, replicas)| {
+        self.replayed_coverage.iter().any(|(suspension, replicas)| {
             suspension.peer_id == node_id
                 && self.suspensions.confirmed_keys.contains(suspension)
                 && covers_replica(replicas, key, range)
@@ -246,11 +246,11 @@ impl RollbackChecks {
     }
 
     /// Returns the range in which every child of the current `replica` is from a later split. A learner that has skipped its
-    /// survey is current although its log may lack an earlier one.
+    /// rollback check is current although its log may lack an earlier one.
     fn compute_covered_range(&self, replica: &Replica) -> PositionRange {
         let mut range = replica.build_configuration().unsplit_range;
-        if let Some(surveyed) = self.surveyed_shards.lock_ranges().get(&replica.get_key().0) {
-            range.end = range.end.min(surveyed.end.clone());
+        if let Some(checked) = self.shards_under_check.lock_ranges().get(&replica.get_key().0) {
+            range.end = range.end.min(checked.end.clone());
         }
         range
     }
@@ -259,43 +259,46 @@ impl RollbackChecks {
         self.list_awaited_voters(key).into_iter().flatten().map(|voter| voter.id.get_node_id())
     }
 
-    /// Returns whether this call has completed the survey.
-    fn complete_survey(&mut self, now: MonotonicTime, key: ReplicaKey) -> bool {
+    /// Returns whether this call has completed the rollback check.
+    fn complete_check(&mut self, now: MonotonicTime, key: ReplicaKey) -> bool {
         if self.list_awaited_voters(key).is_none_or(|voters| !voters.is_empty()) {
             return false;
         }
-        let survey = self.surveys.remove(&key).expect("only a survey has awaited voters");
-        if let Some(range) = survey.find_unsplit_range() {
-            self.surveyed_shards.lock_ranges().entry(key.0).or_insert_with(|| range.clone());
+        let check = self.pending_checks.remove(&key).expect("only a check has awaited voters");
+        if let Some(range) = check.find_unsplit_range() {
+            self.shards_under_check.lock_ranges().entry(key.0).or_insert_with(|| range.clone());
         }
-        if let Some(latest) = survey.find_latest_configuration().filter(|_| key.1.is_standby()) {
-            self.surveyed_shards.lock_memberships().entry(key.0).or_insert_with(|| latest.membership.clone());
+        if let Some(latest) = check.find_latest_configuration().filter(|_| key.1.is_standby()) {
+            self.shards_under_check
+                .lock_memberships()
+                .entry(key.0)
+                .or_insert_with(|| latest.membership.clone());
             let is_covered = |node_id| self.is_covered(key, &latest.unsplit_range, node_id);
-            if survey.has_accounted_for_leaders(key.1, is_covered) {
+            if check.has_accounted_for_leaders(key.1, is_covered) {
                 let member_ids = latest.membership.members.iter().map(|member| member.id);
                 let local_ids = member_ids.filter(|id| id.get_node_id() == key.1.get_node_id());
-                self.surveyed_shards.lock_learners().extend(local_ids.map(|id| (key.0, id)));
+                self.shards_under_check.lock_learners().extend(local_ids.map(|id| (key.0, id)));
             }
         }
-        self.bounds.insert(key, survey.compute_bound(now));
-        self.completed_surveys.insert(key, survey);
+        self.bounds.insert(key, check.compute_bound(now));
+        self.completed_checks.insert(key, check);
         true
     }
 
-    /// Reopens the replica's survey, without the answer of `node_id`.
+    /// Reopens the replica's rollback check, without the answer of `node_id`.
     pub(crate) fn discard_answer(&mut self, key: ReplicaKey, node_id: NodeId) {
-        if let Some(mut survey) = self.completed_surveys.remove(&key) {
-            survey.states.retain(|id, _| id.get_node_id() != node_id);
+        if let Some(mut check) = self.completed_checks.remove(&key) {
+            check.states.retain(|id, _| id.get_node_id() != node_id);
             self.bounds.remove(&key);
-            self.surveys.insert(key, survey);
+            self.pending_checks.insert(key, check);
         }
     }
 
-    /// Forgets the replicas that the worker neither has nor expects. A message for one starts a new survey.
+    /// Forgets the replicas that the worker neither has nor expects. A message for one starts a new rollback check.
     pub fn retain_replicas(&mut self, is_retained: impl Fn(ShardId, ReplicaId) -> bool) {
-        self.surveys.retain(|&(shard_id, replica_id), _| is_retained(shard_id, replica_id));
+        self.pending_checks.retain(|&(shard_id, replica_id), _| is_retained(shard_id, replica_id));
         self.bounds.retain(|&(shard_id, replica_id), _| is_retained(shard_id, replica_id));
-        self.completed_surveys.retain(|key, _| self.bounds.contains_key(key));
+        self.completed_checks.retain(|key, _| self.bounds.contains_key(key));
         self.delegated_states.retain(|&(shard_id, ..), _| is_retained(shard_id, ReplicaId(u64::MAX)));
     }
 }
@@ -324,7 +327,7 @@ impl ReplicaContext {
         for &key in &keys {
             let covered = self.rollback.logged_coverage.get(&key);
             let is_new = |key: &ReplicaKey| covered.is_none_or(|covered| !covered.contains_key(key));
-            // The survey of 0.2.0 would take the suspension of one link for a voter's answer.
+            // The rollback check of 0.2.0 would take the suspension of one link for a voter's answer.
             let standby_keys = standbys
                 .iter_current_keys(self)
                 .filter(|key| self.cluster_version >= VERSION_6 && is_new(key));

@@ -34,13 +34,13 @@ pub struct Standbys {
 }
 
 impl Standbys {
-    pub fn insert_recovered(&mut self, standby: Standby) {
+    pub fn insert_replayed(&mut self, standby: Standby) {
         self.by_shard.insert(standby.get_shard_id(), standby);
         // A crash may have left its last record unsynced.
         self.unsynced_write_number = Some(1);
     }
 
-    /// Call before any worker runs, so that none erases the recovered entries as unclaimed rows.
+    /// Call before any worker runs, so that none erases the replayed entries as unclaimed rows.
     pub fn claim_archives(&self, context: &ReplicaContext) {
         context.claims.lock_archives().extend(self.by_shard.values().filter_map(Standby::find_archive_claim));
     }
@@ -78,12 +78,12 @@ impl Standbys {
             );
         }
         let standby = self.by_shard.get_mut(&shard_id);
-        let remaining = context.handle_survey_message(standby.as_deref(), message);
+        let remaining = context.handle_rollback_check_message(standby.as_deref(), message);
         let standby = standby.filter(|standby| standby.get_replica_id() == to)?;
         match remaining {
             Some(message) => standby.handle_message(context, message),
             None => {
-                standby.advance_survey(context);
+                standby.advance_rollback_check(context);
                 None
             }
         }

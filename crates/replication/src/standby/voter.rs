@@ -213,21 +213,21 @@ impl Standby {
         self.update_archive(context)
     }
 
-    /// Returns `None` until the survey is complete. The first message after a start begins it, so a standby that
+    /// Returns `None` until the rollback check is complete. The first message after a start begins it, so a standby that
     /// has missed its removal costs nothing.
     fn adopt_bound(&mut self, context: &mut ReplicaContext, sender: ReplicaId) -> Option<Bound> {
         let Some(bound) = context.rollback.find_bound(self.get_key()) else {
-            context.rollback.start_survey(self.get_key(), sender);
-            self.advance_survey(context);
+            context.rollback.start_rollback_check(self.get_key(), sender);
+            self.advance_rollback_check(context);
             return None;
         };
         self.raise_term(context, bound.term);
         Some(bound)
     }
 
-    pub(super) fn advance_survey(&self, context: &mut ReplicaContext) {
-        if context.rollback.has_survey(self.get_key()) {
-            context.advance_survey(self.get_key(), Some(self.build_voter_state(context)));
+    pub(super) fn advance_rollback_check(&self, context: &mut ReplicaContext) {
+        if context.rollback.has_rollback_check(self.get_key()) {
+            context.advance_rollback_check(self.get_key(), Some(self.build_voter_state(context)));
         }
     }
 
@@ -375,7 +375,7 @@ impl Standby {
         if !self.needs_voters(context) {
             return;
         }
-        self.advance_survey(context);
+        self.advance_rollback_check(context);
         let now = context.now.monotonic;
         if self.has_entries() && self.find_binding(context).is_none() && now >= self.announce_at {
             self.announce_at = now + TAIL_RETRANSMISSION_INTERVAL;
@@ -400,7 +400,7 @@ impl Standby {
     fn needs_voters(&self, context: &ReplicaContext) -> bool {
         !self.is_removed()
             && (self.has_entries()
-                || context.rollback.has_survey(self.get_key())
+                || context.rollback.has_rollback_check(self.get_key())
                 || context.view.disk.is_rejecting_writes())
     }
 
@@ -436,7 +436,7 @@ impl Standby {
         }
     }
 
-    /// The term and the last entry stay, for the surveys of replicas that do not know of the removal.
+    /// The term and the last entry stay, for the rollback checks of replicas that do not know of the removal.
     fn remove(&mut self, context: &mut ReplicaContext) {
         tracing::debug!(shard_id = self.header.shard_id.0, "removing a standby");
         self.header.is_removed = true;

@@ -1,7 +1,7 @@
 //! The log that all shards of a node share: a sequence of atomic batches of opaque records.
 
 mod format;
-mod recovery;
+mod replay;
 mod segments;
 
 use std::io;
@@ -36,7 +36,7 @@ impl Default for LogOptions {
 pub struct LogPosition {
     /// The number of batches ever synced, and so the sequence of the last one. It survives restarts.
     pub sequence: u64,
-    /// The disk space of the batches recovered by [`SharedLog::open`] and appended since, with padding.
+    /// The disk space of the batches replayed by [`SharedLog::open`] and appended since, with padding.
     pub total_bytes: u64,
 }
 
@@ -49,9 +49,9 @@ pub struct SharedLog {
     /// Writes below this offset do not extend `file`.
     allocated_bytes: u64,
     position: LogPosition,
-    /// The next batch records this sequence as the lowest that recovery needs.
+    /// The next batch records this sequence as the lowest that replay needs.
     retained_sequence: u64,
-    /// The value in the last synced batch. Only segments below it are reused or removed, so that recovery
+    /// The value in the last synced batch. Only segments below it are reused or removed, so that replay
     /// can tell a released segment from a lost one.
     durable_retained_sequence: u64,
     encoder: BatchEncoder,
@@ -68,20 +68,20 @@ impl SharedLog {
         visit_record: &mut dyn FnMut(&[u8]) -> StorageResult<()>,
     ) -> StorageResult<SharedLog> {
         let segments = SegmentDirectory::open(fs, directory)?;
-        let recovered = recovery::replay_segments(&segments, visit_record)?;
+        let replayed = replay::replay_segments(&segments, visit_record)?;
         // Every earlier segment was synced before its successor was named.
         let mut file = segments.open_last_segment()?;
         segments.sync_last_segment(&mut *file)?;
-        let sequence = recovered.last_segment.next_sequence - 1;
+        let sequence = replayed.last_segment.next_sequence - 1;
         Ok(SharedLog {
             segments,
             segment_bytes: options.segment_bytes / BLOCK_BYTES as u64 * BLOCK_BYTES as u64,
             file,
-            write_offset: recovered.last_segment.size_bytes,
-            allocated_bytes: recovered.last_segment.file_bytes,
-            position: LogPosition { sequence, total_bytes: recovered.total_bytes },
-            retained_sequence: recovered.retained_sequence,
-            durable_retained_sequence: recovered.retained_sequence,
+            write_offset: replayed.last_segment.size_bytes,
+            allocated_bytes: replayed.last_segment.file_bytes,
+            position: LogPosition { sequence, total_bytes: replayed.total_bytes },
+            retained_sequence: replayed.retained_sequence,
+            durable_retained_sequence: replayed.retained_sequence,
             encoder: BatchEncoder::default(),
             has_failed: false,
         })
@@ -92,7 +92,7 @@ impl SharedLog {
     }
 
     /// Appends `records` as one atomic batch, with one write and one sync. After an error the batch may or
-    /// may not be recovered, and every later call fails.
+    /// may not be replayed, and every later call fails.
     pub fn append(&mut self, records: &[Bytes]) -> StorageResult<LogPosition> {
         if self.has_failed {
             return Err(io::Error::other("an earlier log append failed").into());

@@ -62,7 +62,7 @@ impl SegmentDirectory {
     }
 
     /// Makes the contents and the name of the last segment durable. If a crash keeps only the contents, they are
-    /// in a file that is missing or released, which recovery does not read.
+    /// in a file that is missing or released, which replay does not read.
     pub fn sync_last_segment(&self, file: &mut dyn File) -> io::Result<()> {
         self.fs.sync_file_and_directory(file, &self.path)
     }
@@ -96,7 +96,7 @@ impl SegmentDirectory {
         self.add_segment(first_sequence)
     }
 
-    /// Needs no sync, because recovery skips a released segment that reappears.
+    /// Needs no sync, because replay skips a released segment that reappears.
     pub fn remove_oldest(&mut self) -> io::Result<()> {
         let oldest_sequence = self.first_sequences.remove(0);
         self.oversized_sequences.remove(&oldest_sequence);

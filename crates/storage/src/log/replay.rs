@@ -16,7 +16,7 @@ pub struct SegmentPrefix {
     pub retained_sequence: Option<u64>,
 }
 
-pub struct RecoveredLog {
+pub struct ReplayedLog {
     pub last_segment: SegmentPrefix,
     pub retained_sequence: u64,
     pub total_bytes: u64,
@@ -26,7 +26,7 @@ pub struct RecoveredLog {
 pub fn replay_segments(
     segments: &SegmentDirectory,
     visit_record: &mut RecordVisitor<'_>,
-) -> StorageResult<RecoveredLog> {
+) -> StorageResult<ReplayedLog> {
     let retained_sequence = find_retained_sequence(segments)?;
     let first_sequences = segments.get_first_sequences();
     let Some(start_index) = first_sequences.iter().rposition(|&first| first <= retained_sequence) else {
@@ -47,7 +47,7 @@ pub fn replay_segments(
         last_segment = replay_segment(segments, first_sequence, visit_record)?;
         total_bytes += last_segment.size_bytes;
     }
-    Ok(RecoveredLog { last_segment, retained_sequence, total_bytes })
+    Ok(ReplayedLog { last_segment, retained_sequence, total_bytes })
 }
 
 /// Returns the retained sequence of the last complete batch.

@@ -18,12 +18,12 @@ use crate::log_store::LogStore;
 use crate::membership::Membership;
 use crate::replica_rows::{self, AppliedState, ReplicaHeader};
 use crate::standby::{Standby, StandbyHeader};
-use crate::{CoveredReplicas, RangeClaims, Replica, ReplicaContext, ReplicaId, Tombstones};
+use crate::{CoveredReplicas, RangeClaims, Replica, ReplicaContext, ReplicaId, ReplicaTombstones};
 
 /// No log gets this long, and index arithmetic below it cannot overflow.
 const MAX_LOG_INDEX: u64 = 1 << 62;
 
-pub struct RecoveredReplica {
+pub struct ReplayedReplica {
     pub(crate) header: ReplicaHeader,
     pub(crate) applied: AppliedState,
     pub(crate) history: ChangeHistory,
@@ -34,14 +34,14 @@ pub struct RecoveredReplica {
     pub(crate) is_in_shared_log: bool,
 }
 
-impl RecoveredReplica {
+impl ReplayedReplica {
     /// `applied` is ahead of `log` and `vote_state` after bootstrap or a snapshot.
     pub(crate) fn new(
         header: ReplicaHeader,
         applied: AppliedState,
         mut vote_state: VoteState,
         mut log: LogStore,
-    ) -> RecoveredReplica {
+    ) -> ReplayedReplica {
         if !log.contains_entry(applied.entry) {
             log = LogStore::new(applied.entry);
         }
@@ -50,7 +50,7 @@ impl RecoveredReplica {
         }
         vote_state.commit_index = vote_state.commit_index.clamp(applied.entry.index, log.get_last_index());
         let history = ChangeHistory::new(header.replica_id, None);
-        RecoveredReplica {
+        ReplayedReplica {
             header,
             applied,
             history,
@@ -61,7 +61,7 @@ impl RecoveredReplica {
         }
     }
 
-    fn load_history(mut self, engine: &dyn Engine) -> StorageResult<RecoveredReplica> {
+    fn load_history(mut self, engine: &dyn Engine) -> StorageResult<ReplayedReplica> {
         let history = replica_rows::load_history(engine, self.get_shard_id())?;
         self.history =
             history.filter(|history| history.replica_id == self.header.replica_id).unwrap_or(self.history);
@@ -136,11 +136,10 @@ impl LogReplay {
         Ok(())
     }
 
-    /// Call before [`LogReplay::recover_replicas`].
+    /// Call before [`LogReplay::into_replicas`].
     pub fn take_standbys(&mut self) -> StorageResult<Vec<Standby>> {
         let mut logs: BTreeMap<_, _> = self.replicas.extract_if(.., |(_, id), _| id.is_standby()).collect();
-        let recover_standby = |header: StandbyHeader| match logs.remove(&(header.shard_id, header.replica_id))
-        {
+        let build_standby = |header: StandbyHeader| match logs.remove(&(header.shard_id, header.replica_id)) {
             Some((vote_state, log)) => {
                 let archive = self.archives.remove(&(header.shard_id, header.replica_id)).unwrap_or_default();
                 Ok(Standby::new(header, vote_state, log, archive))
@@ -149,7 +148,7 @@ impl LogReplay {
                 Err(StorageError::Corruption(format!("the standby of shard {} has no log", header.shard_id)))
             }
         };
-        std::mem::take(&mut self.standbys).into_values().map(recover_standby).collect()
+        std::mem::take(&mut self.standbys).into_values().map(build_standby).collect()
     }
 
     pub fn take_witnesses(&mut self) -> BTreeMap<NodeId, WitnessList> {
@@ -231,7 +230,7 @@ impl LogReplay {
                         )?;
                     }
                 }
-                // `recover_replicas` reports that the engine has lost flushed writes.
+                // `into_replicas` reports that the engine has lost flushed writes.
                 Ok(_) => {}
                 Err(error) => return Err(error),
             }
@@ -254,17 +253,17 @@ impl LogReplay {
     pub fn replay_splits(&mut self, mut context: ReplicaContext) -> StorageResult<()> {
         context.claims = Arc::new(RangeClaims::load(&*context.engine)?);
         self.restore_archives(&*context.engine)?;
-        context.tombstones = Arc::new(Tombstones::load(&*context.engine)?);
+        context.tombstones = Arc::new(ReplicaTombstones::load(&*context.engine)?);
         loop {
             for (header, applied) in replica_rows::load_replicas(&*context.engine)? {
                 let Some((vote_state, log)) = self.replicas.get(&(header.descriptor.id, header.replica_id))
                 else {
                     continue;
                 };
-                let recovered = RecoveredReplica::new(header, applied, *vote_state, log.clone())
+                let replayed = ReplayedReplica::new(header, applied, *vote_state, log.clone())
                     .load_history(&*context.engine)?;
-                if recovered.has_unapplied_split() {
-                    Replica::new(&mut context, recovered).advance(&mut context)?;
+                if replayed.has_unapplied_split() {
+                    Replica::new(&mut context, replayed).advance(&mut context)?;
                 }
             }
             // A child may have split too.
@@ -275,8 +274,8 @@ impl LogReplay {
     }
 
     /// Joins the replayed log with the replicas in `engine`. Fails if the engine has lost flushed writes.
-    pub fn recover_replicas(mut self, engine: &dyn Engine) -> StorageResult<Vec<RecoveredReplica>> {
-        let tombstones = Tombstones::load(engine)?;
+    pub fn into_replicas(mut self, engine: &dyn Engine) -> StorageResult<Vec<ReplayedReplica>> {
+        let tombstones = ReplicaTombstones::load(engine)?;
         self.replicas.retain(|&(shard_id, replica_id), _| !tombstones.is_removed(shard_id, replica_id));
         let mut replicas = Vec::new();
         for (header, applied) in replica_rows::load_replicas(engine)? {
@@ -293,10 +292,10 @@ impl LogReplay {
                     log.get_base().index
                 )));
             }
-            replicas.push(RecoveredReplica {
+            replicas.push(ReplayedReplica {
                 is_in_shared_log,
                 archive: self.archives.remove(&(shard_id, header.replica_id)).unwrap_or_default(),
-                ..RecoveredReplica::new(header, applied, vote_state, log).load_history(engine)?
+                ..ReplayedReplica::new(header, applied, vote_state, log).load_history(engine)?
             });
         }
         // A replica that the engine lacks was still receiving its first snapshot, unless it has entries

@@ -11,13 +11,13 @@ use crate::options::Options;
 use crate::routing::call::{CallRequest, CallResult};
 
 /// Short, so that the status is available during a zone loss. It covers a dial with a TLS handshake.
-pub(super) const SURVEY_OPTIONS: Options = Options::with_single_attempt(Duration::from_millis(300));
+pub(super) const QUERY_OPTIONS: Options = Options::with_single_attempt(Duration::from_millis(300));
 /// Bounds the requests that one node's reply can cause.
 const MAX_WORKER_COUNT: u32 = 4096;
 
 /// A call's tag is its node ID.
 #[derive(Default)]
-pub(super) struct Survey {
+pub(super) struct ReplicaStatusQuery {
     pub unanswered_count: u32,
     pub replicas: BTreeMap<ShardId, Vec<(NodeId, ReplicaStatus)>>,
     /// By each node that has answered, the number of its workers that have not.
@@ -32,10 +32,10 @@ pub(super) struct Survey {
     pub followed_leaders: BTreeSet<(ShardId, NodeId)>,
 }
 
-impl Survey {
+impl ReplicaStatusQuery {
     /// Each attempt after number 0 gets twice the time of the previous one.
     pub fn query_node(&mut self, context: &mut Context, node_id: NodeId, attempt_number: u32) {
-        self.query_worker(context, node_id, 0, SURVEY_OPTIONS.timeout * (1 << attempt_number));
+        self.query_worker(context, node_id, 0, QUERY_OPTIONS.timeout * (1 << attempt_number));
     }
 
     /// Asks all workers of the node again if none has listed the shard, which may have migrated from one that had yet
@@ -51,7 +51,7 @@ impl Survey {
 
     fn query_workers(&mut self, context: &mut Context, node_id: NodeId, worker_indexes: Range<u32>) {
         for worker_index in worker_indexes {
-            self.query_worker(context, node_id, worker_index, 4 * SURVEY_OPTIONS.timeout);
+            self.query_worker(context, node_id, worker_index, 4 * QUERY_OPTIONS.timeout);
         }
     }
 

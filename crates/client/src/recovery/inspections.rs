@@ -8,9 +8,9 @@ use zonemeta_protocol::{
 
 /// The answers of the nodes that are reachable, for one shard.
 #[derive(Default)]
-pub struct Survey(pub BTreeMap<NodeId, NodeInspection>);
+pub struct NodeInspections(pub BTreeMap<NodeId, NodeInspection>);
 
-impl Survey {
+impl NodeInspections {
     fn iter_complete_replicas(&self) -> impl Iterator<Item = (NodeId, &ReplicaInspection)> {
         let replicas = self.0.iter().filter_map(|(&node_id, node)| Some((node_id, node.replica.as_ref()?)));
         replicas.filter(|(_, replica)| replica.is_complete)
@@ -109,7 +109,7 @@ mod tests {
     }
 
     /// Node N has disk N and is in zone N % 3. Its replica has ID N, and nodes 1 to 3 are the voters.
-    fn build_survey(last_indexes: &[(u16, Option<u64>)]) -> Survey {
+    fn build_inspections(last_indexes: &[(u16, Option<u64>)]) -> NodeInspections {
         let inspect_node = |&(id, last_index): &(u16, Option<u64>)| {
             let replica = last_index.map(|index| ReplicaInspection {
                 replica_id: id.into(),
@@ -120,40 +120,44 @@ mod tests {
             });
             (NodeId(id), NodeInspection { disk_id: DiskId(id.into()), replica, ..NodeInspection::default() })
         };
-        Survey(last_indexes.iter().map(inspect_node).collect())
+        NodeInspections(last_indexes.iter().map(inspect_node).collect())
     }
 
-    fn update_second_node(mut survey: Survey, update: impl FnOnce(&mut NodeInspection)) -> Survey {
-        update(survey.0.get_mut(&NodeId(2)).unwrap());
-        survey
+    fn update_second_node(
+        mut inspections: NodeInspections,
+        update: impl FnOnce(&mut NodeInspection),
+    ) -> NodeInspections {
+        update(inspections.0.get_mut(&NodeId(2)).unwrap());
+        inspections
     }
 
     #[test]
     fn find_quorum_only_among_voters_that_can_elect_complete_replica() {
-        assert!(build_survey(&[(1, Some(5)), (2, Some(9))]).has_quorum());
-        assert!(!build_survey(&[(1, Some(5)), (4, Some(9))]).has_quorum());
-        let lacking = || build_survey(&[(1, Some(5)), (2, None)]);
+        assert!(build_inspections(&[(1, Some(5)), (2, Some(9))]).has_quorum());
+        assert!(!build_inspections(&[(1, Some(5)), (4, Some(9))]).has_quorum());
+        let lacking = || build_inspections(&[(1, Some(5)), (2, None)]);
         assert!(lacking().has_quorum());
         assert!(!update_second_node(lacking(), |node| node.disk_id = DiskId(7)).has_quorum());
         assert!(!update_second_node(lacking(), |node| node.highest_replica_id = 2).has_quorum());
         for (last_index, has_quorum) in [(5, true), (6, false)] {
-            let survey = update_second_node(build_survey(&[(1, Some(5)), (2, Some(last_index))]), |node| {
-                node.replica.as_mut().unwrap().is_complete = false
-            });
-            assert_eq!(survey.has_quorum(), has_quorum);
-            assert_eq!(survey.find_survivor().unwrap().0, NodeId(1));
+            let inspections =
+                update_second_node(build_inspections(&[(1, Some(5)), (2, Some(last_index))]), |node| {
+                    node.replica.as_mut().unwrap().is_complete = false
+                });
+            assert_eq!(inspections.has_quorum(), has_quorum);
+            assert_eq!(inspections.find_survivor().unwrap().0, NodeId(1));
         }
     }
 
     #[test]
     fn count_only_standbys_that_exist_and_continue_the_log() {
         for (base_index, has_quorum) in [(Some(5), true), (Some(6), false), (None, false)] {
-            let mut survey = build_survey(&[(1, Some(5)), (4, None), (5, None)]);
-            let replica = survey.0.get_mut(&NodeId(1)).unwrap().replica.as_mut().unwrap();
+            let mut inspections = build_inspections(&[(1, Some(5)), (4, None), (5, None)]);
+            let replica = inspections.0.get_mut(&NodeId(1)).unwrap().replica.as_mut().unwrap();
             replica.standby_rules =
                 vec![[1..=1, 2..=2, 3..=5].map(|ids| ids.map(build_voter).collect()).into()];
             for id in [4, 5] {
-                survey.0.get_mut(&NodeId(id)).unwrap().standby =
+                inspections.0.get_mut(&NodeId(id)).unwrap().standby =
                     base_index.map(|log_base_index| StandbyInspection {
                         shard_id: ShardId(1),
                         replica_id: id.into(),
@@ -161,13 +165,13 @@ mod tests {
                         last_entry: (2, 9),
                     });
             }
-            assert_eq!(survey.has_quorum(), has_quorum);
+            assert_eq!(inspections.has_quorum(), has_quorum);
         }
     }
 
     #[test]
     fn prefer_extra_copy_with_longer_log() {
-        assert_eq!(build_survey(&[(1, Some(5)), (4, Some(9))]).find_survivor().unwrap().0, NodeId(4));
+        assert_eq!(build_inspections(&[(1, Some(5)), (4, Some(9))]).find_survivor().unwrap().0, NodeId(4));
     }
 
     #[test]
@@ -184,8 +188,8 @@ mod tests {
             shards: vec![],
         };
         let choose_voters = |live_ids: &[u16]| {
-            let survey = build_survey(&Vec::from_iter(live_ids.iter().map(|&id| (id, None))));
-            let voters = survey.choose_other_voters(&map, NodeId(4), &map.controller).ok()?;
+            let inspections = build_inspections(&Vec::from_iter(live_ids.iter().map(|&id| (id, None))));
+            let voters = inspections.choose_other_voters(&map, NodeId(4), &map.controller).ok()?;
             Some(Vec::from_iter(voters.into_iter().map(|(id, disk_id)| (id.0, disk_id.is_some()))))
         };
         assert_eq!(choose_voters(&[1, 2, 4, 5, 6]), Some(vec![(2, true), (6, true)]));

@@ -56,7 +56,7 @@ pub(crate) struct Bound {
 }
 
 #[derive(Default)]
-pub(super) struct Survey {
+pub(super) struct RollbackCheck {
     pub states: BTreeMap<ReplicaId, VoterState>,
     /// Those whose suspension is not confirmed yet.
     pub delegated_states: BTreeMap<ReplicaId, DelegatedState>,
@@ -65,7 +65,7 @@ pub(super) struct Survey {
     pub queried_at: BTreeMap<ReplicaId, MonotonicTime>,
 }
 
-impl Survey {
+impl RollbackCheck {
     pub fn accept_delegated_states(&mut self, confirmed_keys: &BTreeSet<SuspensionKey>) {
         let confirmed =
             self.delegated_states.extract_if(.., |_, state| confirmed_keys.contains(&state.suspension.key));
@@ -126,7 +126,7 @@ impl Survey {
     /// the replica has sent nothing that its disk lacks.
     ///
     /// A standby needs the answers of the voters with a whole vote, which also bound what other leaders have sent it.
-    /// It can do without one only if it [has accounted for them](Survey::has_accounted_for_leaders).
+    /// It can do without one only if it [has accounted for them](Rollback check::has_accounted_for_leaders).
     pub fn list_awaited_voters(
         &self,
         local_id: ReplicaId,
@@ -215,9 +215,9 @@ mod tests {
             let ids = membership.members.iter().chain(&membership.standbys).map(|member| member.id);
             let states =
                 ids.filter(|id| answered.contains(&id.get_node_id().0)).map(|id| (id, state.clone()));
-            let survey = Survey { states: states.collect(), ..Survey::default() };
+            let check = RollbackCheck { states: states.collect(), ..RollbackCheck::default() };
             let awaited =
-                survey.list_awaited_voters(membership.standbys[1].id, &SuspensionView::default(), |id| {
+                check.list_awaited_voters(membership.standbys[1].id, &SuspensionView::default(), |id| {
                     covered.contains(&id.0)
                 });
             assert_eq!(awaited.unwrap().is_empty(), expected, "answered={answered:?}, covered={covered:?}");
@@ -243,8 +243,9 @@ mod tests {
                 Some(Configuration { commit_index: 10, generation: 1, membership, unsplit_range });
             let state = VoterState { log_end: (1, 12), configuration, ..VoterState::default() };
             let states = change_horizons.map(|change_horizon| VoterState { change_horizon, ..state.clone() });
-            let survey = Survey { states: ids.into_iter().zip(states).collect(), ..Survey::default() };
-            survey.has_accounted_for_leaders(ids[2], |id| [2, 3].contains(&id.0))
+            let check =
+                RollbackCheck { states: ids.into_iter().zip(states).collect(), ..RollbackCheck::default() };
+            check.has_accounted_for_leaders(ids[2], |id| [2, 3].contains(&id.0))
         };
         assert!(has_accounted(&membership, [Some(10); 3]));
         for (index, change_horizon) in (0..3).flat_map(|index| [(index, Some(11)), (index, None)]) {
@@ -261,14 +262,12 @@ mod tests {
 
     #[test]
     fn prefer_recovered_configuration_to_longer_log_of_former_voter() {
-        let mut survey = Survey::default();
+        let mut check = RollbackCheck::default();
         for (replica_id, generation, commit_index) in [(1, 5, 115), (2, 1 << ERA_SHIFT, 97)] {
             let (membership, unsplit_range) = (Membership::start_after(generation), PositionRange::default());
             let configuration = Some(Configuration { commit_index, generation, membership, unsplit_range });
-            survey
-                .states
-                .insert(ReplicaId(replica_id), VoterState { configuration, ..VoterState::default() });
+            check.states.insert(ReplicaId(replica_id), VoterState { configuration, ..VoterState::default() });
         }
-        assert_eq!(survey.find_latest_configuration().unwrap().commit_index, 97);
+        assert_eq!(check.find_latest_configuration().unwrap().commit_index, 97);
     }
 }
