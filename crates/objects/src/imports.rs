@@ -8,9 +8,10 @@ use zonemeta_protocol::{
 };
 use zonemeta_storage::{RowReader, StorageResult};
 
-use crate::extents::{ExtentSet, exclude_retained};
+use crate::extents::ExtentSet;
+use crate::key_change::{KeyChange, NewVersion, StoredVersion};
 use crate::machine::ObjectMachine;
-use crate::record_row::{ImportRevisions, RecordRow, StoredDigest, decode_row, encode_record};
+use crate::record_row::{ImportRevisions, RecordRow, StoredDigest, decode_row};
 use crate::related_rows::RelatedRows;
 use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY};
 use crate::tombstones::{ImportTombstone, compute_fingerprint, visit_tombstones};
@@ -144,26 +145,24 @@ impl ObjectMachine {
             write.build_stored_digest()
         };
         let content = (!import.is_delete_marker).then_some(&record.content);
-        let value = encode_record(evaluation.uuid, digest, &stamp, content);
+        let after = NewVersion { uuid: evaluation.uuid, digest, stamp, content };
 
         if !record.content.locations.is_empty() {
             self.record_imported_locations(evaluation);
         }
         if let Some(row) = existing {
-            let mut released = row.packed.decode_locations()?;
-            exclude_retained(&mut released, &record.content.locations);
+            let before = StoredVersion { row, is_current: is_latest };
+            let released = self.apply_key_change(evaluation, KeyChange::Relocate { before, after })?;
             self.move_outcome(position, row, released)?;
         } else if is_latest {
-            self.supersede_record(evaluation, &record.content.locations)?;
+            self.replace_latest_version(evaluation, Some(after))?;
+        } else {
+            self.apply_key_change(evaluation, KeyChange::ImportNoncurrent { after })?;
         }
         let outcome = WriteOutcome::Committed { version: stamp.version, revision: stamp.revision };
         if is_latest && !import.is_delete_marker {
-            self.write_record_row(position, Some(value));
             return Ok(outcome);
-        } else if is_latest {
-            self.write_record_row(position, None);
         }
-        self.write_version_row(position, stamp.version, &value);
         Ok(self.record_outcome(evaluation, outcome, Vec::new()))
     }
 

@@ -7,7 +7,8 @@
 //! | `lookup` | Reads the rows that a write needs, one request per key at a time |
 //! | `related_rows` | The history, upload and part rows that some writes also need |
 //! | `write` | Deduplication and conditions |
-//! | `records`, `versions`, `imports`, `uploads` | The row changes of each kind of write |
+//! | `records`, `versions`, `imports`, `uploads` | The evaluation of each kind of write |
+//! | `key_change` | The row changes of every change of a key's versions and parts |
 //! | `garbage`, `extents` | Listing and acknowledgement of released locations |
 //! | `tombstones`, `tombstone_retention` | What an import may not restore unasked, and for how long that is known |
 //! | `buckets` | Bucket fences, tombstones and the emptiness check |
@@ -27,6 +28,7 @@ mod extents;
 mod garbage;
 mod imports;
 mod in_flight;
+mod key_change;
 mod lookup;
 mod machine;
 mod machine_state;

@@ -1,21 +1,20 @@
-//! The row changes of puts and deletes, which every other write of a record builds on.
+//! Puts, deletes and outcome rows, which every other write of a record builds on.
 
-use bytes::Bytes;
 use zonemeta_protocol::{
     Location, ObjectContent, Position, RecordStamp, Uuid, WriteOutcome, codec, get_uuid_time_ms,
 };
 use zonemeta_storage::StorageResult;
 
-use crate::extents::exclude_retained;
+use crate::key_change::{KeyChange, NewVersion};
 use crate::machine::ObjectMachine;
-use crate::record_row::{RecordRow, build_outcome, encode_record};
-use crate::rows::{self, GARBAGE_FAMILY, Garbage, OUTCOME_FAMILY, RECORD_FAMILY, StoredOutcome};
+use crate::record_row::{RecordRow, build_outcome};
+use crate::rows::{self, GARBAGE_FAMILY, Garbage, OUTCOME_FAMILY, StoredOutcome};
 use crate::write::Evaluation;
 
 impl Evaluation<'_> {
-    /// Returns a row that holds this write's outcome. A delete marker has no `content`.
-    fn encode_row(&self, stamp: &RecordStamp, content: Option<&ObjectContent>) -> Bytes {
-        encode_record(self.uuid, self.write.build_stored_digest(), stamp, content)
+    /// Returns a version that holds this write's outcome. A delete marker has no `content`.
+    fn build_version<'a>(&self, stamp: RecordStamp, content: Option<&'a ObjectContent>) -> NewVersion<'a> {
+        NewVersion { uuid: self.uuid, digest: self.write.build_stored_digest(), stamp, content }
     }
 }
 
@@ -36,44 +35,35 @@ impl ObjectMachine {
         evaluation: &Evaluation<'_>,
         content: &ObjectContent,
     ) -> StorageResult<WriteOutcome> {
-        self.supersede_record(evaluation, &content.locations)?;
         let stamp = self.assign_stamp(evaluation);
-        let value = evaluation.encode_row(&stamp, Some(content));
-        self.write_record_row(evaluation.position, Some(value));
+        self.replace_latest_version(evaluation, Some(evaluation.build_version(stamp, Some(content))))?;
         Ok(build_outcome(&stamp))
     }
 
     pub(crate) fn delete_record(&mut self, evaluation: &Evaluation<'_>) -> StorageResult<WriteOutcome> {
-        if evaluation.record.is_some() {
-            self.write_record_row(evaluation.position, None);
-        }
-        self.supersede_record(evaluation, &[])?;
         let stamp = self.assign_stamp(evaluation);
-        if evaluation.write.is_versioned {
-            let marker = evaluation.encode_row(&stamp, None);
-            self.write_version_row(evaluation.position, stamp.version, &marker);
-        } else {
+        let marker = evaluation.write.is_versioned.then(|| evaluation.build_version(stamp, None));
+        self.replace_latest_version(evaluation, marker)?;
+        if marker.is_none() {
             self.record_key_deletion(evaluation.context, evaluation.position, stamp.version);
         }
         Ok(self.record_outcome(evaluation, build_outcome(&stamp), Vec::new()))
     }
 
-    /// Moves the current record to the history, or its locations to the garbage, and its outcome to a row of
-    /// its own. The caller replaces or deletes the record row.
-    pub(crate) fn supersede_record(
+    /// Makes `latest`, which can be a delete marker, the key's newest version. `None` deletes the key in an
+    /// unversioned bucket.
+    pub(crate) fn replace_latest_version(
         &mut self,
         evaluation: &Evaluation<'_>,
-        retained_locations: &[Location],
+        latest: Option<NewVersion<'_>>,
     ) -> StorageResult<()> {
-        let Some(record) = &evaluation.record else { return Ok(()) };
-        let mut released = Vec::new();
-        if evaluation.write.is_versioned {
-            self.write_version_row(evaluation.position, record.packed.stamp.version, record.value);
-        } else {
-            released = record.packed.decode_locations()?;
-            exclude_retained(&mut released, retained_locations);
-        }
-        self.move_outcome(evaluation.position, record, released)
+        let before = evaluation.record.as_ref();
+        let change = match latest {
+            Some(after) if after.content.is_some() => KeyChange::Put { before, after },
+            marker => KeyChange::Delete { before, marker },
+        };
+        let released = self.apply_key_change(evaluation, change)?;
+        before.map_or(Ok(()), |record| self.move_outcome(evaluation.position, record, released))
     }
 
     /// Keeps the outcome of a record that stops being current.
@@ -87,25 +77,6 @@ impl ObjectMachine {
             self.write_outcome_row(position, record.uuid, record.compute_outcome()?, released);
         }
         Ok(())
-    }
-
-    /// `None` deletes the row.
-    pub(crate) fn write_record_row(&mut self, position: &Position, value: Option<Bytes>) {
-        let key = rows::encode_position_key(RECORD_FAMILY, position);
-        let (sequence, batch) = self.pipeline.open_proposal();
-        match &value {
-            Some(value) => batch.put_row(&key, value),
-            None => batch.delete_row(&key),
-        }
-        if value.is_some() {
-            self.empty_ranges.record_put(position);
-        }
-        self.directories.record_write(position, value.is_some());
-        self.in_flight_records.insert_row(position.clone(), value, sequence);
-    }
-
-    pub(crate) fn write_version_row(&mut self, position: &Position, version: u64, value: &[u8]) {
-        self.pipeline.open_proposal().1.put_row(&rows::encode_version_key(position, version), value);
     }
 
     /// Stores the outcome of the write being evaluated, with the locations that it releases.

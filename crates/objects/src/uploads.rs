@@ -9,21 +9,14 @@ use zonemeta_protocol::{
 use zonemeta_storage::StorageResult;
 
 use crate::extents::exclude_retained;
+use crate::key_change::{KeyChange, collect_locations};
 use crate::machine::ObjectMachine;
 use crate::related_rows::RelatedRows;
 use crate::rows::{self, StoredOutcome, UploadRow};
 use crate::write::Evaluation;
 
-/// More parts are removed by one range deletion, which bounds the entry. Range deletions slow the engine's
-/// reads, so small uploads use none.
-const MAX_SINGLY_DELETED_BYTES: usize = 256 << 10;
-
 fn build_outcome(upload_id: u64) -> WriteOutcome {
     WriteOutcome::Committed { version: upload_id, revision: 0 }
-}
-
-fn collect_locations<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Vec<Location> {
-    parts.into_iter().flat_map(|part| part.locations.iter().cloned()).collect()
 }
 
 impl ObjectMachine {
@@ -44,23 +37,23 @@ impl ObjectMachine {
         evaluation: &Evaluation<'_>,
         related: &RelatedRows,
         part: &Part,
-    ) -> WriteOutcome {
+    ) -> StorageResult<WriteOutcome> {
         let Some(upload) = &related.upload else {
-            return self.record_failure(evaluation, WriteFailure::NoSuchUpload);
+            return Ok(self.record_failure(evaluation, WriteFailure::NoSuchUpload));
         };
-        let mut released = collect_locations(&related.parts);
-        let location_count = upload.location_count + part.locations.len() as u64 - released.len() as u64;
-        let size = upload.size + part.size - related.parts.first().map_or(0, |replaced| replaced.size);
+        let (upload_id, before) = (upload.upload_id, related.parts.first());
+        let location_count = upload.location_count + part.locations.len() as u64
+            - before.map_or(0, |replaced| replaced.locations.len() as u64);
+        let size = upload.size + part.size - before.map_or(0, |replaced| replaced.size);
         if location_count > MAX_LOCATION_COUNT as u64 {
-            return self.record_failure(evaluation, WriteFailure::TooManyLocations { location_count });
+            return Ok(self.record_failure(evaluation, WriteFailure::TooManyLocations { location_count }));
         } else if size > MAX_INTEGER {
-            return self.record_failure(evaluation, WriteFailure::TooLarge { size });
+            return Ok(self.record_failure(evaluation, WriteFailure::TooLarge { size }));
         }
         self.write_upload_row(evaluation.position, &UploadRow { location_count, size, ..upload.clone() });
-        let key = rows::encode_part_key(evaluation.position, upload.upload_id, part.part_number);
-        self.pipeline.open_proposal().1.put_row(&key, &codec::encode_stored(part));
-        exclude_retained(&mut released, &part.locations);
-        self.record_outcome(evaluation, build_outcome(upload.upload_id), released)
+        let released =
+            self.apply_key_change(evaluation, KeyChange::PutPart { upload_id, before, after: part })?;
+        Ok(self.record_outcome(evaluation, build_outcome(upload_id), released))
     }
 
     pub(crate) fn complete_upload(
@@ -72,7 +65,7 @@ impl ObjectMachine {
         let Some(upload) = &related.upload else {
             return Ok(self.record_failure(evaluation, WriteFailure::NoSuchUpload));
         };
-        let (selected, unused) = match select_parts(&related.parts, completion) {
+        let selected = match select_parts(&related.parts, completion) {
             Ok(parts) => parts,
             Err(failure) => return Ok(self.record_failure(evaluation, failure)),
         };
@@ -82,9 +75,8 @@ impl ObjectMachine {
             locations: collect_locations(selected),
             metadata: upload.metadata.clone(),
         };
-        self.delete_upload_rows(evaluation.position, upload.upload_id, &related.parts);
+        let mut released = self.delete_upload(evaluation, upload.upload_id, &related.parts)?;
         let outcome = self.put_record(evaluation, &content)?;
-        let mut released = collect_locations(unused);
         exclude_retained(&mut released, &content.locations);
         if !released.is_empty() {
             // The row of the request's own UUID takes the record's locations once that is superseded.
@@ -103,12 +95,12 @@ impl ObjectMachine {
         &mut self,
         evaluation: &Evaluation<'_>,
         related: &RelatedRows,
-    ) -> WriteOutcome {
+    ) -> StorageResult<WriteOutcome> {
         let Some(upload) = &related.upload else {
-            return self.record_failure(evaluation, WriteFailure::NoSuchUpload);
+            return Ok(self.record_failure(evaluation, WriteFailure::NoSuchUpload));
         };
-        self.delete_upload_rows(evaluation.position, upload.upload_id, &related.parts);
-        self.record_outcome(evaluation, build_outcome(upload.upload_id), collect_locations(&related.parts))
+        let released = self.delete_upload(evaluation, upload.upload_id, &related.parts)?;
+        Ok(self.record_outcome(evaluation, build_outcome(upload.upload_id), released))
     }
 
     fn write_upload_row(&mut self, position: &Position, upload: &UploadRow) {
@@ -116,32 +108,32 @@ impl ObjectMachine {
         self.pipeline.open_proposal().1.put_row(&key, &codec::encode_stored(upload));
     }
 
-    fn delete_upload_rows(&mut self, position: &Position, upload_id: u64, parts: &[Part]) {
-        let build_key = |part_number| rows::encode_part_key(position, upload_id, part_number);
-        let (_, batch) = self.pipeline.open_proposal();
-        batch.delete_row(&rows::encode_upload_key(position, upload_id));
-        if parts.len() * build_key(0).len() > MAX_SINGLY_DELETED_BYTES {
-            batch.delete_range(&build_key(0), &build_key(u32::MAX));
-        } else {
-            parts.iter().for_each(|part| batch.delete_row(&build_key(part.part_number)));
-        }
+    /// Returns the locations of `parts`.
+    fn delete_upload(
+        &mut self,
+        evaluation: &Evaluation<'_>,
+        upload_id: u64,
+        parts: &[Part],
+    ) -> StorageResult<Vec<Location>> {
+        self.pipeline.open_proposal().1.delete_row(&rows::encode_upload_key(evaluation.position, upload_id));
+        self.apply_key_change(evaluation, KeyChange::DeleteParts { upload_id, before: parts })
     }
 }
 
-/// Returns the parts that `completion` names, and the others. Both inputs are ordered by part number.
-fn select_parts<'a>(
-    parts: &'a [Part],
-    completion: &UploadCompletion,
-) -> Result<(Vec<&'a Part>, Vec<&'a Part>), WriteFailure> {
+/// Returns the parts that `completion` names. Both inputs are ordered by part number.
+fn select_parts<'a>(parts: &'a [Part], completion: &UploadCompletion) -> Result<Vec<&'a Part>, WriteFailure> {
     let mut references = completion.parts.iter().peekable();
-    let partition = parts.iter().partition(|part| {
-        references
-            .next_if(|reference| {
-                reference.part_number == part.part_number && reference.checksum == part.checksum
-            })
-            .is_some()
-    });
-    references.next().map_or(Ok(partition), |reference| {
+    let selected = parts
+        .iter()
+        .filter(|part| {
+            references
+                .next_if(|reference| {
+                    reference.part_number == part.part_number && reference.checksum == part.checksum
+                })
+                .is_some()
+        })
+        .collect();
+    references.next().map_or(Ok(selected), |reference| {
         Err(WriteFailure::InvalidPart { part_number: reference.part_number })
     })
 }

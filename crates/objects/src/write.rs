@@ -114,11 +114,11 @@ impl ObjectMachine {
             Mutation::Relocate(relocation) => self.relocate_version(evaluation, get_related(), relocation),
             Mutation::Import(import) => self.import_version(evaluation, get_related(), import),
             Mutation::CreateUpload { metadata } => Ok(self.create_upload(evaluation, metadata)),
-            Mutation::PutPart { part, .. } => Ok(self.put_part(evaluation, get_related(), part)),
+            Mutation::PutPart { part, .. } => self.put_part(evaluation, get_related(), part),
             Mutation::CompleteUpload(completion) => {
                 self.complete_upload(evaluation, get_related(), completion)
             }
-            Mutation::AbortUpload { .. } => Ok(self.abort_upload(evaluation, get_related())),
+            Mutation::AbortUpload { .. } => self.abort_upload(evaluation, get_related()),
         }
     }
 
