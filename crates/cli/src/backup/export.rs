@@ -125,9 +125,17 @@ fn build_bucket_line(SourceBucket { name, info, export_floor }: &SourceBucket, h
     }
 }
 
+/// After a failed write-back, Linux keeps the pages cached and marks them clean, so no later sync writes them.
+fn evict_cached_pages(file: &File) -> io::Result<()> {
+    // The advice leaves dirty pages in the cache.
+    file.sync_all()?;
+    Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?)
+}
+
 /// Removes a partly written last line, and all lines of the last bucket if `buckets` has another bucket of that name.
 fn reopen_file(path: &Path, buckets: &[SourceBucket]) -> Result<(File, Header, ResumePoint)> {
     let mut file = OpenOptions::new().read(true).write(true).open(path)?;
+    evict_cached_pages(&file)?;
     let mut reader = LineReader::new(BufReader::with_capacity(BUFFER_BYTES, &file));
     let (mut start, mut recreated_bucket_start) = (ResumePoint::default(), None);
     loop {

@@ -1,9 +1,11 @@
 //! A command that succeeds has synced its files and their names.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::process::Command;
+
+use rustix::thread::UnshareFlags;
 
 use crate::cluster::get_shared_cluster;
 use crate::process::*;
@@ -57,4 +59,34 @@ fn sync_the_name_of_an_export() {
     let cluster = get_shared_cluster();
     run_until_decided(cluster.build_client_command(PROGRAM).args(["bucket", "create", "synced-export"]));
     check_commands(|| cluster.build_client_command(PROGRAM), &["export backup.jsonl --bucket synced-export"]);
+}
+
+/// A failed sync leaves clean pages whose data the disk lacks. The test gets that state by changing the disk's image.
+#[test]
+fn resume_no_export_from_cached_pages_that_the_disk_lacks() {
+    let (cluster, directory) = (get_shared_cluster(), tempfile::tempdir().unwrap());
+    let bucket = cluster.connect_http(0).create_bucket();
+    let [image_path, mount_point] = ["image", "output"].map(|name| directory.path().join(name));
+    fs::create_dir(&mount_point).unwrap();
+    // SAFETY: the flags do not unshare the file descriptors.
+    if unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }.is_err() {
+        return eprintln!("skipped: mounting an image needs root");
+    }
+    run_command(Command::new("mount").args(["--make-rprivate", "/"])).expect_success();
+    run_command(Command::new("/sbin/mkfs.ext4").arg("-q").arg(&image_path).arg("16M")).expect_success();
+    run_command(Command::new("mount").args(["-o", "loop"]).args([&image_path, &mount_point]))
+        .expect_success();
+
+    let path = mount_point.join("backup.jsonl").display().to_string();
+    cluster.run_cli(&["export", &path, "--bucket", &bucket]).expect_success();
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 5).and_then(|()| file.sync_all()).unwrap();
+    let (cached, image) = (fs::read(&path).unwrap(), fs::read(&image_path).unwrap());
+    let offset = image.windows(cached.len()).position(|bytes| bytes == cached).unwrap();
+    let image_file = fs::File::options().write(true).open(&image_path).unwrap();
+    image_file.write_all_at(&[0; 16], offset as u64).unwrap();
+
+    let output = cluster.run_cli(&["export", &path, "--resume"]);
+    run_command(Command::new("umount").arg("--lazy").arg(&mount_point)).expect_success();
+    output.expect_failure(1, "line 1 is invalid");
 }
