@@ -17,6 +17,7 @@ mod objects;
 mod request_filter;
 mod server;
 mod service;
+mod signature_times;
 mod uploads;
 mod xml;
 

@@ -9,6 +9,7 @@ use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::Credentials;
 use s3s::{S3Result, s3_error};
 
+use crate::signature_times::check_signature_times;
 use crate::xml::XmlBody;
 
 /// Names in lower case, separated by spaces. A final `*` matches any suffix.
@@ -56,9 +57,11 @@ pub fn check_request(
     if credentials.is_none() {
         return Err(s3_error!(AccessDenied, "the request has no signature"));
     }
-    check_signed_headers(uri.query().unwrap_or_default(), headers)?;
+    let query = uri.query().unwrap_or_default();
+    check_signature_times(query, headers)?;
+    check_signed_headers(query, headers)?;
     check_host(headers)?;
-    check_names(operation, uri.query().unwrap_or_default(), headers)?;
+    check_names(operation, query, headers)?;
     xml_body.map_or(Ok(()), |body| body.check_content(operation, headers))
 }
 
