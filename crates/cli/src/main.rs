@@ -8,6 +8,7 @@ mod dev;
 mod failure;
 mod identification;
 mod init;
+mod inventory;
 mod listing;
 mod log_writer;
 mod membership;
@@ -95,6 +96,8 @@ enum AdminCommand {
     Renew(init::RenewArguments),
     /// Register new nodes, and generate their certificates and configurations
     AddNode(membership::AddArguments),
+    /// Create the inventory of a running cluster, or add what it lacks
+    UpdateInventory,
     /// Generate the credentials of proxies
     AddProxy(proxy::AddProxyArguments),
     /// Move leadership away from nodes, before maintenance
@@ -173,8 +176,10 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         Command::Admin(AdminCommand::Init(arguments)) => init::initialize_cluster(&arguments, client.json),
         Command::Admin(AdminCommand::Renew(arguments)) => init::renew_certificates(&arguments, client.json),
         Command::Admin(AdminCommand::AddNode(arguments)) => {
-            membership::add_nodes(&session.await?, &arguments).await
+            membership::add_nodes(&Session::connect(&arguments.select_inventory(client)).await?, &arguments)
+                .await
         }
+        Command::Admin(AdminCommand::UpdateInventory) => inventory::run_update(&session.await?).await,
         Command::Admin(AdminCommand::Drain(arguments)) => {
             membership::set_node_mode(&session.await?, &arguments, NodeMode::Drained).await
         }

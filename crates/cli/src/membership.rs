@@ -4,23 +4,19 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::{StreamExt, stream};
-use zonemeta_client::Options;
 use zonemeta_protocol::{
-    BlockerCause, ClusterChange, Error, ErrorCode, NodeId, NodeInfo, NodeMode, NodePlacement, Operation,
-    Output, PlacementStatus, Position, Reply, RequestBody,
+    BlockerCause, ClusterChange, Error, NodeId, NodeInfo, NodeMode, NodePlacement, PlacementStatus,
 };
-use zonemeta_provisioning::{HostSpec, NodeGenerator};
+use zonemeta_provisioning::{HostSpec, INVENTORY_FILE_NAME, Inventory, InventoryNode, NodeGenerator};
 
 use crate::init::parse_host;
+use crate::inventory::{can_register_node, fetch_node_registries};
 use crate::output::{format_table_with_header, print_json, print_line, print_notice};
 use crate::placement::{Progress, format_blocker, format_mib, print_placement, wait_for_placement};
-use crate::session::Session;
+use crate::session::{ClientArguments, Session};
 
 /// The controller uses a report for 4 s, so only the last of this many statuses shows a failure that preceded the first.
 const DRAINED_STATUS_COUNT: usize = 6;
-
-const CONCURRENT_REQUEST_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 pub struct AddArguments {
@@ -33,6 +29,15 @@ pub struct AddArguments {
     /// Print the first changes that would follow, and change nothing
     #[arg(long)]
     dry_run: bool,
+}
+
+impl AddArguments {
+    /// Makes the inventory of --output-dir the default.
+    pub fn select_inventory(&self, client: &ClientArguments) -> ClientArguments {
+        let (mut client, path) = (client.clone(), self.output_dir.join(INVENTORY_FILE_NAME));
+        client.inventory = client.inventory.or(path.exists().then_some(path));
+        client
+    }
 }
 
 #[derive(clap::Args)]
@@ -50,12 +55,14 @@ pub struct ModeArguments {
     no_wait: bool,
 }
 
-/// Registers before it writes files, and skips what exists, so an interrupted command can be repeated.
+/// Updates the inventory, registers, and then writes the directories. It skips what exists, so an interrupted command can
+/// be repeated.
 pub async fn add_nodes(session: &Session, arguments: &AddArguments) -> Result<()> {
+    let mut inventory = session.lock_inventory().await?;
     let status = session.client.get_placement(None).await?;
     let generator = NodeGenerator::open(&arguments.output_dir, session.tls.is_some())?;
-    let known_nodes = list_known_nodes(session, &status, &generator).await?;
-    let added = assign_node_ids(session, &status, &known_nodes, &arguments.hosts).await?;
+    let known_nodes = list_known_nodes(session, &status, &inventory, &generator).await?;
+    let added = assign_node_ids(session, &status, &inventory, &known_nodes, &arguments.hosts).await?;
     let mut nodes: Vec<_> = status.nodes.iter().map(NodePlacement::to_info).collect();
     nodes.retain(|node| !added.contains(node));
     nodes.extend(added.iter().cloned());
@@ -69,6 +76,9 @@ pub async fn add_nodes(session: &Session, arguments: &AddArguments) -> Result<()
     if arguments.dry_run {
         return print_dry_run(session, change).await;
     }
+    // The inventory never forgets a node, so the controller validates the change first.
+    session.client.get_placement(Some(change.clone())).await?;
+    inventory.update(|next| next.insert_nodes(&added))?;
     session.client.change_cluster(change).await?;
     let paths = configs.iter().map(|config| generator.write_node(config)).collect::<Result<Vec<_>>>();
     let paths =
@@ -102,29 +112,20 @@ fn validate_ports(host: &HostSpec, nodes: &[NodeInfo]) -> Result<(), Error> {
     Ok(())
 }
 
-/// Returns the nodes of the output directory, and the unregistered ones in the map of any node that answers.
+/// Returns the nodes of the inventory and the output directory. Fails if the inventory lacks one that the controller or
+/// any node that answers has.
 async fn list_known_nodes(
     session: &Session,
     status: &PlacementStatus,
+    inventory: &Inventory,
     generator: &NodeGenerator,
 ) -> Result<BTreeMap<NodeId, NodeInfo>> {
-    let fetch_map = |node: &NodePlacement| {
-        let body = Box::new(RequestBody::GetMap { start: Position::default(), max_shard_count: 1 });
-        session.client.execute(Operation::CallNode { node_id: node.id, body }, Options::default())
-    };
-    let requests = status.nodes.iter().filter(|node| node.down_for_s == 0).map(fetch_map);
-    let mut results = stream::iter(requests).buffer_unordered(CONCURRENT_REQUEST_COUNT);
-    let mut nodes = BTreeMap::new();
-    while let Some(result) = results.next().await {
-        if let Ok(Output::Reply(reply)) = result
-            && let Reply::Map(map) = *reply
-        {
-            nodes.extend(map.nodes.iter().map(|node| (node.id, node.clone())));
-        }
-    }
-    status.nodes.iter().for_each(|registered| _ = nodes.remove(&registered.id));
-    nodes.extend(generator.list_nodes()?.into_iter().map(|node| (node.id, node)));
-    Ok(nodes)
+    inventory.verify_nodes(&Vec::from_iter(status.nodes.iter().map(NodePlacement::to_info)))?;
+    let live_ids = status.nodes.iter().filter(|node| node.down_for_s == 0).map(|node| node.id);
+    let registries = fetch_node_registries(&session.client, live_ids).await;
+    inventory.verify_nodes(registries.iter().flat_map(|registry| &registry.nodes))?;
+    let nodes = generator.list_nodes()?.into_iter().chain(inventory.nodes.iter().map(InventoryNode::to_info));
+    Ok(nodes.map(|node| (node.id, node)).collect())
 }
 
 /// A registered address keeps its ID. So does one in `known_nodes`, unless it was decommissioned: a recovery of the
@@ -132,11 +133,13 @@ async fn list_known_nodes(
 async fn assign_node_ids(
     session: &Session,
     status: &PlacementStatus,
+    inventory: &Inventory,
     known_nodes: &BTreeMap<NodeId, NodeInfo>,
     hosts: &[HostSpec],
 ) -> Result<Vec<NodeInfo>> {
     let last_id = known_nodes.keys().copied().fold(status.last_node_id, NodeId::max);
     let (mut new_ids, mut nodes) = ((last_id.0..=u16::MAX).skip(1).map(NodeId), Vec::new());
+    let is_retired = |id| inventory.find_node(id).is_some_and(|node| node.is_retired);
     for host in hosts {
         let (zone, address) = (host.zone.clone(), host.format_address());
         let id = match status.nodes.iter().find(|node| node.address == address) {
@@ -147,9 +150,16 @@ async fn assign_node_ids(
                 ))
                 .into());
             }
+            Some(NodePlacement { id, .. }) if is_retired(*id) => {
+                bail!(
+                    "{address:?} belongs to the retired node {id}; run `zonemeta admin decommission {id}` first"
+                )
+            }
             Some(registered) => registered.id,
             None => match known_nodes.values().rfind(|node| node.address == address) {
-                Some(known) if can_register_node(session, known).await? => known.id,
+                Some(known) if !is_retired(known.id) && can_register_node(&session.client, known).await? => {
+                    known.id
+                }
                 _ => new_ids.next().with_context(|| format!("node ID {} is used", u16::MAX))?,
             },
         };
@@ -157,7 +167,7 @@ async fn assign_node_ids(
         if let Some(known) = known_nodes.get(&id) {
             ensure!(
                 *known == node,
-                "--output-dir or a node's map has node {id} as {}={}; expected {}={}. No node was added",
+                "the inventory or --output-dir has node {id} as {}={}; expected {}={}. No node was added",
                 known.zone,
                 known.address,
                 node.zone,
@@ -167,13 +177,6 @@ async fn assign_node_ids(
         nodes.push(node);
     }
     Ok(nodes)
-}
-
-async fn can_register_node(session: &Session, node: &NodeInfo) -> Result<bool, Error> {
-    match session.client.get_placement(Some(ClusterChange::AddNodes(vec![node.clone()]))).await {
-        Err(error) if error.code == ErrorCode::InvalidArgument => Ok(false),
-        result => result.map(|_| true),
-    }
 }
 
 pub async fn print_dry_run(session: &Session, change: ClusterChange) -> Result<()> {
@@ -195,8 +198,19 @@ pub async fn set_node_mode(session: &Session, arguments: &ModeArguments, mode: N
             wait_for_placement(session, required_count, |status| describe_progress(status, &node_ids, mode))
                 .await?;
         print_notice("Done. The nodes can be stopped.");
+        if mode == NodeMode::Decommissioning
+            && let Err(error) = retire_nodes(session, &node_ids).await
+        {
+            print_notice(format_args!(
+                "The inventory still lists the nodes ({error:#}). Run `zonemeta admin update-inventory`."
+            ));
+        }
     }
     print_placement(session, &status)
+}
+
+async fn retire_nodes(session: &Session, node_ids: &[NodeId]) -> Result<()> {
+    session.lock_inventory().await?.update(|next| next.retire_nodes(node_ids))
 }
 
 fn select_nodes(status: &PlacementStatus, arguments: &ModeArguments) -> Result<Vec<NodeId>, Error> {

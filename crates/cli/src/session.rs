@@ -1,6 +1,6 @@
 //! The options that all client commands share, and the client that they configure.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,13 +9,14 @@ use tokio::task::JoinSet;
 use zonemeta_client::{Client, ClientConfig, ClientTls, Options};
 use zonemeta_http::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS, SuccessBody};
 use zonemeta_protocol::{Error, ErrorCode, Output};
+use zonemeta_provisioning::INVENTORY_FILE_NAME;
 use zonemeta_transport::{TlsFiles, connect_addresses, resolve_address};
 
 use crate::dev;
 use crate::identification::identify_cluster;
 use crate::output::{print_json, print_line, print_text};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Client options")]
 pub struct ClientArguments {
     /// Addresses of any nodes, separated by commas [default: the local cluster of `zonemeta dev`]
@@ -25,6 +26,10 @@ pub struct ClientArguments {
     /// Connect with TLS, using an identity directory that `zonemeta admin init` generated
     #[arg(long, env = "ZONEMETA_CREDENTIALS", value_name = "DIR", global = true)]
     credentials: Option<PathBuf>,
+    /// The cluster's inventory, for `admin` commands [default: inventory.toml beside the --credentials directory, or
+    /// else in zonemeta-data]
+    #[arg(long, env = "ZONEMETA_INVENTORY", value_name = "FILE", global = true)]
+    pub inventory: Option<PathBuf>,
     /// Print the JSON of the HTTP API
     #[arg(long, global = true)]
     pub json: bool,
@@ -39,9 +44,19 @@ pub struct Session {
     pub tls: Option<ClientTls>,
     /// The value of `--timeout`, if given.
     pub timeout: Option<Duration>,
+    pub inventory_path: PathBuf,
+    pub is_inventory_named: bool,
 }
 
 impl ClientArguments {
+    pub fn get_inventory_path(&self) -> PathBuf {
+        let directory = match &self.credentials {
+            Some(credentials) => credentials.join(".."),
+            None => Path::new(dev::DEFAULT_DIRECTORY).into(),
+        };
+        self.inventory.clone().unwrap_or_else(|| directory.join(INVENTORY_FILE_NAME))
+    }
+
     pub fn build_config(&self) -> Result<ClientConfig> {
         let mut config = ClientConfig::new(select_endpoints(&self.endpoints)?);
         config.options =
@@ -67,6 +82,8 @@ impl Session {
             client: Client::new(config)?,
             is_json: arguments.json,
             timeout: arguments.timeout,
+            inventory_path: arguments.get_inventory_path(),
+            is_inventory_named: arguments.inventory.is_some(),
         })
     }
 

@@ -1,6 +1,7 @@
 //! Generates a cluster's credentials and configuration files, and renews its certificates.
 
 mod certificates;
+mod inventory;
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, OpenOptions};
@@ -17,6 +18,7 @@ use zonemeta_storage::{FileSystem, OsFileSystem};
 use zonemeta_transport::{IDENTITY_SUFFIX, Identity, Role, TlsFiles};
 
 use crate::certificates::{CertificateAuthority, generate_secret};
+pub use crate::inventory::{INVENTORY_FILE_NAME, Inventory, InventoryNode, LockedInventory};
 
 const AUTHORITY_DIRECTORY: &str = "ca";
 const CONFIG_FILE: &str = "node.toml";
@@ -47,12 +49,13 @@ pub struct GeneratedCluster {
     pub client_directories: Vec<PathBuf>,
 }
 
-/// Writes a new CA, one directory per node and one per client role. Nodes are numbered from 1.
+/// Writes a new CA, the inventory, one directory per node and one per client role. Nodes are numbered from 1.
 ///
 /// Writes nothing if `hosts` is invalid or `output_directory` has any entry.
 pub fn generate_cluster(hosts: &[HostSpec], output_directory: &Path) -> anyhow::Result<GeneratedCluster> {
     let configs = build_configs(hosts)?;
     let generator = create_authority(output_directory, &(hex::encode(generate_secret::<32>()?) + "\n"))?;
+    Inventory::generate(&configs[0].nodes)?.create_file(&output_directory.join(INVENTORY_FILE_NAME))?;
     let write_client = |identity| generator.write_directory(identity, None, None);
     Ok(GeneratedCluster {
         node_configs: configs.iter().map(|config| generator.write_node(config)).collect::<Result<_, _>>()?,

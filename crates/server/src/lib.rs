@@ -18,6 +18,7 @@ mod liveness;
 mod monitoring;
 mod network;
 mod proxy;
+pub mod quoted_id;
 mod system;
 mod threads;
 

@@ -9,11 +9,16 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use tokio::signal::unix::{SignalKind, signal};
+use zonemeta_client::{Client, ClientConfig};
+use zonemeta_provisioning::INVENTORY_FILE_NAME;
 
 use self::directory::{ClusterDirectory, LocalNode};
 use self::processes::NodeProcesses;
 pub use self::shape::{DEFAULT_PORT, get_default_endpoints};
+use crate::inventory::update_inventory;
 use crate::output::{format_table_with_header, print_line, print_notice, quote_shell_word};
+
+pub const DEFAULT_DIRECTORY: &str = "zonemeta-data";
 
 #[derive(clap::Args)]
 pub struct DevArguments {
@@ -21,7 +26,7 @@ pub struct DevArguments {
     #[arg(long, value_name = "COUNT")]
     nodes: Option<u16>,
     /// Holds the configuration, data and log of each node. A stored cluster is reopened
-    #[arg(long, value_name = "DIR", default_value = "zonemeta-data")]
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
     data_dir: PathBuf,
     /// The first port; each node takes 4 [default: 7400, or that of the stored cluster]
     #[arg(long, value_name = "PORT")]
@@ -54,8 +59,9 @@ async fn supervise_nodes(
 ) -> Result<()> {
     print_notice(format_args!("Starting {} nodes in {}", nodes.len(), directory.get_path().display()));
     let pids = nodes.iter().map(|node| processes.start_node(node)).collect::<Result<Vec<u32>>>()?;
+    let client = Client::new(ClientConfig::new(nodes.iter().map(|node| node.address.clone()).collect()))?;
     tokio::select! {
-        result = readiness::wait_until_ready(nodes) => result?,
+        result = readiness::wait_until_ready(&client, nodes) => result?,
         (node, status) = processes.wait_for_exit() => bail!(
             "node {} exited during startup ({status}); {:?} ends with:\n{}",
             node.id,
@@ -63,6 +69,8 @@ async fn supervise_nodes(
             node.read_log_tail()
         ),
     }
+    update_inventory(&client, &directory.get_path().join(INVENTORY_FILE_NAME)).await?;
+    drop(client);
     directory.write_cluster_file(nodes, &pids)?;
     // A closed standard output is no reason to stop a running cluster.
     let _ = print_line(format_instructions(nodes, &pids));

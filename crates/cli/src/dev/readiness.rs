@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use zonemeta_client::{Client, ClientConfig};
+use zonemeta_client::Client;
 
 use super::directory::LocalNode;
 use crate::output::print_notice;
@@ -18,11 +18,10 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const REGISTRY_CHECK_DELAY: Duration = Duration::from_secs(2);
 
 /// Has no timeout, because the time to rebuild a node grows with its data. Reports what it is waiting for.
-pub async fn wait_until_ready(nodes: &[LocalNode]) -> Result<()> {
-    let client = Client::new(ClientConfig::new(nodes.iter().map(|node| node.address.clone()).collect()))?;
+pub async fn wait_until_ready(client: &Client, nodes: &[LocalNode]) -> Result<()> {
     let (started_at, mut reported_at) = (Instant::now(), Instant::now());
     let mut nodes: Vec<&LocalNode> = nodes.iter().collect();
-    while let Err(reason) = check_cluster(&client, &nodes).await {
+    while let Err(reason) = check_cluster(client, &nodes).await {
         if started_at.elapsed() >= REGISTRY_CHECK_DELAY
             && let Ok(status) = client.get_status().await
         {

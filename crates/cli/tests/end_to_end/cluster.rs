@@ -152,6 +152,7 @@ impl DevCluster {
         let endpoints: Vec<&str> = self.nodes.iter().map(|node| &*node.address).collect();
         let mut command = build_command(program);
         command.env("ZONEMETA_ENDPOINT", endpoints.join(","));
+        command.env("ZONEMETA_INVENTORY", self.get_directory().join("inventory.toml"));
         command
     }
 

@@ -177,6 +177,8 @@ async fn skip_id_of_node_that_only_the_maps_of_other_nodes_have() {
     map.nodes.push(NodeInfo { id: NodeId(4), zone: "b".into(), address: lost.clone() });
     while call_node(RequestBody::ExchangeRegistry(map.clone().into())).await.nodes != map.nodes {}
 
+    add_node(format!("a={first}")).expect_failure(1, "the inventory is outdated: it lacks node 4");
+    cluster.run_admin("update-inventory").expect_success();
     assert_eq!(list_counts(&add_node(format!("a={first}")).expect_json(), "id"), [5]);
     add_node(format!("a={lost}")).expect_failure(1, "No node was added");
     assert_eq!(list_counts(&add_node(format!("c={last} b={lost}")).expect_json(), "id"), [6, 4]);

@@ -31,7 +31,10 @@ pub fn wait_until<T>(mut check: impl FnMut() -> Result<T, String>) -> T {
 /// Returns a command that does not inherit the developer's client settings.
 pub fn build_command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(program);
-    command.env_remove("ZONEMETA_ENDPOINT").env_remove("ZONEMETA_CREDENTIALS");
+    command
+        .env_remove("ZONEMETA_ENDPOINT")
+        .env_remove("ZONEMETA_CREDENTIALS")
+        .env_remove("ZONEMETA_INVENTORY");
     command
 }
 

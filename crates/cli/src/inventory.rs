@@ -1,0 +1,142 @@
+//! `zonemeta admin update-inventory`, and the other commands' access to the inventory.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
+use zonemeta_client::{Client, Options};
+use zonemeta_protocol::{
+    ClusterChange, ClusterId, ClusterMap, Error, ErrorCode, NodeId, NodeInfo, NodePlacement, Operation,
+    Output, Position, Reply, RequestBody,
+};
+use zonemeta_provisioning::{Inventory, LockedInventory, NodeGenerator};
+
+use crate::output::{format_table_with_header, print_json, print_line, print_notice};
+use crate::session::Session;
+
+const CONCURRENT_REQUEST_COUNT: usize = 16;
+
+impl Session {
+    /// Fails if the inventory is missing, in use or that of another cluster. Needs no controller.
+    pub async fn lock_inventory(&self) -> Result<LockedInventory> {
+        open_inventory(&self.inventory_path, fetch_registries(&self.client).await?[0].cluster_id)
+    }
+
+    /// For a command that also works without an inventory. Returns `None` if --inventory is not set, and the default file
+    /// is missing or that of another cluster.
+    pub async fn lock_optional_inventory(&self) -> Result<Option<LockedInventory>> {
+        let (path, cluster_id) = (&self.inventory_path, fetch_registries(&self.client).await?[0].cluster_id);
+        let is_selected =
+            self.is_inventory_named || (path.exists() && Inventory::load(path)?.cluster_id == cluster_id);
+        is_selected.then(|| open_inventory(path, cluster_id)).transpose()
+    }
+}
+
+fn open_inventory(path: &Path, cluster_id: ClusterId) -> Result<LockedInventory> {
+    // Until `admin bootstrap` exists, the nodes choose the cluster's ID.
+    if let Ok(inventory @ Inventory { awaits_bootstrap: true, .. }) = Inventory::load(path) {
+        std::fs::remove_file(path)?;
+        Inventory { cluster_id, awaits_bootstrap: false, ..inventory }.create_file(path)?;
+    }
+    let inventory = LockedInventory::open(path)?;
+    ensure!(
+        inventory.cluster_id == cluster_id,
+        "the inventory {path:?} is for cluster {}; expected cluster {cluster_id} of --endpoint. Set --inventory",
+        inventory.cluster_id
+    );
+    Ok(inventory)
+}
+
+pub async fn run_update(session: &Session) -> Result<()> {
+    let inventory = update_inventory(&session.client, &session.inventory_path).await?;
+    if session.is_json {
+        return print_json(&inventory);
+    }
+    let rows = inventory.nodes.into_iter().map(|node| {
+        [node.id.to_string(), node.zone, node.address, if node.is_retired { "retired" } else { "" }.into()]
+    });
+    print_line(format_args!(
+        "{} describes cluster {}.\n\n{}",
+        session.inventory_path.display(),
+        inventory.cluster_id,
+        format_table_with_header(["NODE", "ZONE", "ADDRESS", "STATE"], rows)
+    ))
+}
+
+/// Creates the inventory if it is missing. Adds every node that a configuration beside it, a running node or the
+/// controller has, and retires those that the controller has removed.
+pub async fn update_inventory(client: &Client, path: &Path) -> Result<Inventory> {
+    let registries = fetch_registries(client).await?;
+    let cluster_id = registries[0].cluster_id;
+    let directory = std::path::absolute(path)?.parent().context("--inventory names no file")?.to_owned();
+    let mut nodes = NodeGenerator::open(&directory, false)?.list_nodes()?;
+    nodes.extend(registries.into_iter().flat_map(|registry| registry.nodes));
+    let registered = match client.get_placement(None).await {
+        Ok(status) => Some(Vec::from_iter(status.nodes.iter().map(NodePlacement::to_info))),
+        Err(error) if error.code == ErrorCode::RetryLater => None,
+        Err(error) => return Err(error.into()),
+    };
+    nodes.extend(registered.iter().flatten().cloned());
+    if !path.try_exists()? {
+        let mut inventory = Inventory::new(cluster_id);
+        inventory.insert_nodes(&nodes)?;
+        inventory.create_file(path)?;
+    }
+    let mut inventory = open_inventory(path, cluster_id)?;
+    inventory.update(|next| next.insert_nodes(&nodes))?;
+    let Some(registered) = registered else {
+        print_notice(
+            "The controller does not answer, so a node is missing if it is down, no running node knows it and its \
+             directory is not beside the inventory. Add any such node to [[nodes]] before a recovery.",
+        );
+        return Ok(inventory.clone());
+    };
+    for node in inventory.list_active_nodes() {
+        // With a known zone and an address that no node has, only its removal makes the controller refuse the node.
+        let node = NodeInfo { address: "unused.invalid:1".into(), ..node };
+        if registered.iter().all(|other| other.id != node.id)
+            && registered.iter().any(|other| other.zone == node.zone)
+            && !can_register_node(client, &node).await?
+        {
+            inventory.update(|next| next.retire_nodes(&[node.id]))?;
+        }
+    }
+    Ok(inventory.clone())
+}
+
+/// For a node that the registry lacks: false if it was decommissioned, and true if a recovery has lost its registration.
+pub async fn can_register_node(client: &Client, node: &NodeInfo) -> Result<bool, Error> {
+    match client.get_placement(Some(ClusterChange::AddNodes(vec![node.clone()]))).await {
+        Err(error) if error.code == ErrorCode::InvalidArgument => Ok(false),
+        result => result.map(|_| true),
+    }
+}
+
+/// Returns the registries of the live nodes, at least one.
+async fn fetch_registries(client: &Client) -> Result<Vec<ClusterMap>, Error> {
+    let nodes = client.get_status().await?.nodes;
+    let maps =
+        fetch_node_registries(client, nodes.iter().filter(|node| node.is_live).map(|node| node.id)).await;
+    if maps.is_empty() {
+        return Err(Error::new(ErrorCode::RetryLater, "no node has sent its registry"));
+    }
+    Ok(maps)
+}
+
+/// Returns the first page of the map of each of `node_ids` that answers, oldest first.
+pub async fn fetch_node_registries(
+    client: &Client,
+    node_ids: impl Iterator<Item = NodeId>,
+) -> Vec<ClusterMap> {
+    let fetch_map = async |node_id| {
+        let body = Box::new(RequestBody::GetMap { start: Position::default(), max_shard_count: 1 });
+        let output = client.execute(Operation::CallNode { node_id, body }, Options::default()).await;
+        let Ok(Output::Reply(reply)) = output else { return None };
+        let Reply::Map(map) = *reply else { return None };
+        Some(ClusterMap::clone(&map))
+    };
+    let results = stream::iter(node_ids.map(fetch_map)).buffer_unordered(CONCURRENT_REQUEST_COUNT);
+    let mut maps: Vec<_> = results.filter_map(std::future::ready).collect().await;
+    maps.sort_by_key(|map| map.version);
+    maps
+}
