@@ -50,6 +50,8 @@ fn get_exit_code(code: ErrorCode) -> u8 {
         ErrorCode::BucketExists
         | ErrorCode::BucketNotEmpty
         | ErrorCode::InvalidPart
+        | ErrorCode::QuotaExceeded
+        | ErrorCode::CursorExpired
         | ErrorCode::RequestAborted
         | ErrorCode::RequestExpired
         | ErrorCode::PreconditionFailed => 4,

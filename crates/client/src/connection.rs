@@ -9,8 +9,8 @@ use std::time::Duration;
 use tokio::task::JoinHandle;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 use zonemeta_protocol::{
-    ClusterId, ControlRequest, Error, ErrorCode, Hello, MonotonicTime, NodeId, Rejection, Request,
-    RequestBody, Response, ShardRequest, VERSION_6,
+    ClusterId, Error, ErrorCode, Feature, Hello, MonotonicTime, NodeId, Rejection, Request, RequestBody,
+    Response,
 };
 use zonemeta_transport::{
     DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, demote_address, dial_frame_socket,
@@ -81,26 +81,8 @@ pub(crate) struct Connection {
     expires_at: Option<MonotonicTime>,
     /// Whether a request that [`is_node_specific`] has been queued.
     requires_node_id: bool,
-    /// The requests for which [`requires_version_6`] holds, until the next [`Connection::poll_socket`] with a socket.
-    versioned_requests: Vec<Request>,
-}
-
-/// Whether `body` is sent at any cluster version, although a node of 0.2.0 would close the connection.
-fn requires_version_6(body: &RequestBody) -> bool {
-    let is_damage_report = |request: &ShardRequest| {
-        matches!(request, ShardRequest::Control(ControlRequest::ReportDamage { .. }))
-    };
-    match body {
-        RequestBody::GetOutageId { .. }
-        | RequestBody::WaiveOutage { .. }
-        | RequestBody::GetClusterVersion
-        | RequestBody::RecoverReplicaWithDeletions(..)
-        | RequestBody::RecoverOldRows(_)
-        | RequestBody::AnnounceNodes(_) => true,
-        RequestBody::Shard(_, request) => is_damage_report(request),
-        RequestBody::Relay(_, request) => is_damage_report(request),
-        _ => false,
-    }
+    /// The requests that the node is too old for, until the next [`Connection::poll_socket`].
+    refused_request_ids: Vec<u64>,
 }
 
 /// Whether `body` inspects or changes the node that receives it. No reply names its sender.
@@ -130,7 +112,7 @@ impl Connection {
             node_id: settings.node_id,
             expires_at: None,
             requires_node_id: false,
-            versioned_requests: Vec::new(),
+            refused_request_ids: Vec::new(),
             waker,
             pacer: RequestPacer::default(),
             output: Vec::new(),
@@ -184,11 +166,6 @@ impl Connection {
             // The node has stopped reading.
             return Err(Disconnect::Lost);
         }
-        if requires_version_6(&request.body) {
-            self.versioned_requests.push(request.clone());
-            self.waker.wake_by_ref();
-            return Ok(None);
-        }
         encode_frame(request, &mut self.output);
         let size_bytes = self.output.len() - start;
         // A ping decides whether the node is suspect, so it never waits.
@@ -237,17 +214,15 @@ impl Connection {
             (self.dial, self.socket) = (None, Some(socket));
         }
         let Some(socket) = &mut self.socket else { return Ok(()) };
-        for request in self.versioned_requests.drain(..) {
-            let wire_version = socket.frames.remote_hello.wire_version;
-            if wire_version >= VERSION_6 {
-                let mut frame = Vec::new();
-                encode_frame(&request, &mut frame);
-                socket.frames.queue_frames(&frame);
-            } else {
-                let message =
-                    format!("the node's wire_version is {wire_version}; expected at least {VERSION_6}");
-                handle_response(Response::new(request.id, Err(Rejection::InvalidArgument(message))));
-            }
+        for id in self.refused_request_ids.drain(..) {
+            let message = format!(
+                "the node's wire_version is {}; this request requires {}",
+                socket.frames.remote_hello.wire_version,
+                Feature::TaggedMessages.get_min_version()
+            );
+            let response = Response::new(id, Err(Rejection::InvalidArgument(message)));
+            self.pacer.record_response(&response);
+            handle_response(response);
         }
         let result = socket.read_responses(now, context, buffers, remaining_bytes, |response| {
             self.pacer.record_response(&response);
@@ -265,7 +240,14 @@ impl Connection {
         let Some(socket) = &mut self.socket else { return Ok(()) };
         let due_batches = std::iter::from_fn(|| self.batches.pop_front_if(|batch| batch.write_time <= now));
         let size_bytes = due_batches.map(|batch| batch.size_bytes).sum();
-        socket.frames.queue_frames(&self.output[..size_bytes]);
+        socket.frames.queue_messages(&self.output[..size_bytes], |request: &Request| {
+            let is_convertible = request.body.is_convertible_to_version_6();
+            if !is_convertible {
+                self.refused_request_ids.push(request.id);
+                self.waker.wake_by_ref();
+            }
+            is_convertible
+        });
         self.output.drain(..size_bytes);
         if self.output.is_empty() {
             self.output.shrink_to(RETAINED_BUFFER_BYTES);

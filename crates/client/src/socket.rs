@@ -33,7 +33,7 @@ impl Socket {
         while *remaining_bytes > 0 {
             if let Some(payload) = self.frames.take_frame()? {
                 *remaining_bytes = remaining_bytes.saturating_sub(payload.len());
-                handle_response(codec::decode(payload)?);
+                handle_response(codec::decode_message(payload)?);
                 continue;
             }
             let Poll::Ready(mut guard) = self.registration.poll_read_ready(context)? else {

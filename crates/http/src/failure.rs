@@ -61,8 +61,10 @@ fn get_status_code(code: ErrorCode) -> StatusCode {
         ErrorCode::BucketExists
         | ErrorCode::BucketNotEmpty
         | ErrorCode::InvalidPart
+        | ErrorCode::QuotaExceeded
         | ErrorCode::RequestAborted
         | ErrorCode::RequestExpired => StatusCode::CONFLICT,
+        ErrorCode::CursorExpired => StatusCode::GONE,
         ErrorCode::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
         ErrorCode::RetryLater => StatusCode::SERVICE_UNAVAILABLE,
         ErrorCode::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,

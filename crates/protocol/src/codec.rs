@@ -1,9 +1,10 @@
 //! The binary encoding of wire messages, log records and rows.
 //!
-//! It is postcard, which is positional: a change to a serialized type needs a new format version,
-//! except for an enum variant appended at the end.
+//! The hot path and released rows use postcard, which is positional: a released layout can only gain enum variants at
+//! its end. Other messages and new stored values are [`Tagged`], and can gain fields.
 
 mod stored;
+mod tagged;
 mod truncation;
 
 use std::convert::Infallible;
@@ -11,6 +12,7 @@ use std::convert::Infallible;
 use serde::{Deserialize, Serialize};
 
 pub use self::stored::{Stored, encode_stored, encode_stored_into};
+pub use self::tagged::*;
 pub(crate) use self::truncation::{deserialize_metadata, deserialize_truncated};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

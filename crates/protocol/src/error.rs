@@ -29,6 +29,10 @@ pub enum ErrorCode {
     NoSuchUpload,
     /// The parts that an upload holds do not permit the write.
     InvalidPart,
+    /// The write would add to the usage of a bucket that has reached its quota.
+    QuotaExceeded,
+    /// The change feed has a gap after the cursor.
+    CursorExpired,
 }
 
 impl ErrorCode {
@@ -49,6 +53,8 @@ impl ErrorCode {
             Self::InsufficientStorage => "insufficient_storage",
             Self::NoSuchUpload => "no_such_upload",
             Self::InvalidPart => "invalid_part",
+            Self::QuotaExceeded => "quota_exceeded",
+            Self::CursorExpired => "cursor_expired",
         }
     }
 }

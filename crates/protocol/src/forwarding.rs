@@ -12,11 +12,23 @@ pub struct EncodedOperation(Bytes);
 
 impl EncodedOperation {
     pub fn new(operation: &Operation) -> EncodedOperation {
-        EncodedOperation(codec::encode(operation).into())
+        EncodedOperation(codec::encode_message(&ForwardedOperation(operation)).into())
     }
 
     pub fn decode_operation(&self) -> Result<Operation, DecodeError> {
-        codec::decode(&self.0)
+        codec::decode_message(&self.0)
+    }
+}
+
+/// Tagged only where a proxy of version 6 must refuse it.
+struct ForwardedOperation<'a>(&'a Operation);
+
+impl Serialize for ForwardedOperation<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if !crate::version_6::has_operation(self.0) {
+            codec::request_tagging();
+        }
+        self.0.serialize(serializer)
     }
 }
 

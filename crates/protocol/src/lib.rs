@@ -37,6 +37,7 @@ mod topology;
 mod traffic;
 mod used_times;
 mod version;
+mod version_6;
 mod wire;
 mod write_pacer;
 
@@ -72,5 +73,6 @@ pub use topology::*;
 pub use traffic::*;
 pub use used_times::UsedTimes;
 pub use version::*;
+pub use version_6::{HotPath, tag_unless_hot};
 pub use wire::*;
 pub use write_pacer::*;

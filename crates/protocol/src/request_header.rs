@@ -37,9 +37,12 @@ const SHARD_BODY_INDEX: u64 = 0;
 const POSITIONED_VARIANT_COUNT: u64 = 6;
 
 impl RequestHeader {
-    /// Returns `None` for a request without a position. A result does not imply that `payload` decodes.
+    /// Returns `None` for a tagged request, and for one without a position. A result does not imply that `payload` decodes.
     #[inline]
     pub fn parse(mut payload: &[u8]) -> Option<RequestHeader> {
+        if crate::codec::is_tagged(payload) {
+            return None;
+        }
         let mut take_field = || take_varint(&mut payload);
         let (id, timeout_ms) = (take_field()?, take_field()?.try_into().ok()?);
         take_field().filter(|&index| index == SHARD_BODY_INDEX)?;

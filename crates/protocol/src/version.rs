@@ -1,6 +1,6 @@
 //! The versions that let two releases run in one cluster. docs/upgrades.md has the rules for adding one.
 //!
-//! A version only appends enum variants, so a build decodes everything from [`MIN_WIRE_VERSION`] to [`WIRE_VERSION`].
+//! A build decodes everything from [`MIN_WIRE_VERSION`] to [`WIRE_VERSION`].
 //! A node sends and stores nothing newer than the *cluster version*, which the controller replicates, and raises only
 //! once every node supports it.
 
@@ -8,16 +8,44 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, NodeId};
+use crate::{ClusterId, Error, NodeId};
 
 /// The first version that release 0.2.0 cannot read.
 pub const VERSION_6: u32 = 6;
 /// The newest version of client messages, peer messages, heartbeats and log entries that this build understands, and the
 /// version of a new cluster.
-pub const WIRE_VERSION: u32 = VERSION_6;
+pub const WIRE_VERSION: u32 = 7;
 /// The oldest version that this build works with.
 pub const MIN_WIRE_VERSION: u32 = 5;
 pub const SUPPORTED_VERSIONS: RangeInclusive<u32> = MIN_WIRE_VERSION..=WIRE_VERSION;
+
+/// What a program may use only from some version on. Code tests a feature, never a version's number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {
+    /// Follows the wire version of a connection's other end, not the cluster version.
+    TaggedMessages,
+}
+
+impl Feature {
+    pub const fn get_min_version(self) -> u32 {
+        7
+    }
+
+    #[inline]
+    pub const fn is_enabled(self, version: u32) -> bool {
+        version >= self.get_min_version()
+    }
+
+    /// Fails unless the feature is enabled. `subject` names what needs it, such as an operation or a field.
+    pub fn check_enabled(self, cluster_version: u32, subject: &str) -> Result<(), Error> {
+        self.is_enabled(cluster_version).then_some(()).ok_or_else(|| {
+            Error::invalid_argument(format!(
+                "cluster_version is {cluster_version}; {subject} requires {}. Upgrade every node, then run `zonemeta admin upgrade`",
+                self.get_min_version()
+            ))
+        })
+    }
+}
 
 /// A receiver ignores fields that a later version appends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +70,11 @@ impl Hello {
             cluster_id,
             node_id,
         }
+    }
+
+    #[inline]
+    pub fn reads_tagged_messages(&self) -> bool {
+        Feature::TaggedMessages.is_enabled(self.wire_version)
     }
 
     /// Returns the versions that the sender can use with the sender of `other`.

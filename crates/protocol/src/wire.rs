@@ -19,6 +19,7 @@ pub struct Request {
     pub id: u64,
     /// The node does not start the request later than this after receiving it.
     pub timeout_ms: u32,
+    #[serde(serialize_with = "crate::tag_unless_hot")]
     pub body: RequestBody,
 }
 
@@ -112,6 +113,7 @@ impl RequestBody {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Response {
     pub id: u64,
+    #[serde(serialize_with = "crate::tag_unless_hot")]
     pub result: Result<Reply, Rejection>,
     /// The longest that a busy node lets a request or a response wait for others to share its packet. See
     /// [`crate::WritePacer`].

@@ -1,4 +1,21 @@
 //! The layout of the engine's key space. The first byte of a row key names its family.
+//!
+//! Cluster version 7 reserves these keys:
+//!
+//! | Family | First byte of the suffix | For |
+//! |---|---|---|
+//! | [`SHARD_FAMILY`] of an object shard | 1 | Garbage holds |
+//! | | 2 | Recovery epochs |
+//! | | 3 | Cluster settings |
+//! | | 4 | Usage counters |
+//! | | 5 | The progress of lifecycle rules |
+//! | | 6 | The state of the change feed |
+//! | [`SHARD_FAMILY`] of the controller | 32 to 35 | Bucket settings |
+//! | | 36 to 39 | Garbage holds and cluster settings |
+//! | | 40 to 43 | Recovery epochs |
+//! | | 44 to 47 | Retired nodes and failure domains |
+//! | | 48 to 51 | Credentials |
+//! | 9 | | Changes, by shard ID and sequence |
 
 use std::ops::RangeInclusive;
 

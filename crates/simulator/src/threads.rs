@@ -154,7 +154,7 @@ impl World {
 
     fn send_frame(&mut self, node: usize, to: NodeId, frame: &PeerFrame) {
         tracing::trace!("sends to node {to}: {frame:?}");
-        let bytes = codec::encode(frame);
+        let bytes = codec::encode_message(frame);
         assert!(bytes.len() <= MAX_PEER_FRAME_BYTES, "a frame has {} bytes", bytes.len());
         self.add_to_digest(&bytes);
         self.send_message(node, to, Channel::Data, Message::Frame { from: get_node_id(node), bytes });
@@ -171,7 +171,8 @@ impl World {
                 }
             }
             Message::Frame { from, bytes } => {
-                let frame: PeerFrame = codec::decode(&bytes).expect("a frame decodes as it was encoded");
+                let frame: PeerFrame =
+                    codec::decode_message(&bytes).expect("a frame decodes as it was encoded");
                 if let Some(assignment) = assignment {
                     for (worker, frame) in frame.split_by_worker(&assignment) {
                         self.send_to_worker(node, worker, Input::Peer { from, frame });

@@ -28,7 +28,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Returns the next message, without a system call if it is already buffered. Cancel-safe.
     pub async fn read_message<T: DeserializeOwned>(&mut self) -> Result<T, TransportError> {
-        Ok(codec::decode(self.read_frame().await?)?)
+        Ok(codec::decode_message(self.read_frame().await?)?)
     }
 
     /// Returns the payload of the next frame. Cancel-safe.
@@ -40,7 +40,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Returns the next message and its encoded size, or `None` if no complete frame is buffered.
     pub fn take_message<T: DeserializeOwned>(&mut self) -> Result<Option<(T, usize)>, TransportError> {
         let Some(payload) = self.take_frame()? else { return Ok(None) };
-        Ok(Some((codec::decode(payload)?, payload.len())))
+        Ok(Some((codec::decode_message(payload)?, payload.len())))
     }
 
     /// Reads until at least one complete frame is buffered. Cancel-safe.

@@ -94,7 +94,7 @@ pub fn encode_frame<T: Serialize + ?Sized>(message: &T, buffer: &mut Vec<u8>) {
     let header_start = buffer.len();
     let payload_start = header_start + FRAME_HEADER_BYTES;
     buffer.resize(payload_start, 0);
-    codec::encode_into(message, buffer);
+    codec::encode_message_into(message, buffer);
     let size_bytes = u32::try_from(buffer.len() - payload_start).expect("a message is smaller than 4 GiB");
     buffer[header_start..payload_start].copy_from_slice(&size_bytes.to_le_bytes());
 }

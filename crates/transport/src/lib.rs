@@ -16,6 +16,7 @@ mod frame_socket;
 mod frame_writer;
 mod identity;
 mod poller;
+mod positional_frames;
 mod resolver;
 mod tls;
 

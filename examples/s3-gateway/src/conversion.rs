@@ -22,10 +22,14 @@ pub fn convert_error(error: Error) -> S3Error {
         ErrorCode::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
         ErrorCode::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
         ErrorCode::PreconditionFailed => S3ErrorCode::PreconditionFailed,
-        ErrorCode::Unauthenticated | ErrorCode::PermissionDenied => S3ErrorCode::AccessDenied,
+        ErrorCode::Unauthenticated | ErrorCode::PermissionDenied | ErrorCode::QuotaExceeded => {
+            S3ErrorCode::AccessDenied
+        }
         ErrorCode::RetryLater | ErrorCode::RequestAborted => S3ErrorCode::SlowDown,
         ErrorCode::InsufficientStorage => S3ErrorCode::ServiceUnavailable,
-        ErrorCode::OutcomeUnknown | ErrorCode::RequestExpired => S3ErrorCode::InternalError,
+        ErrorCode::OutcomeUnknown | ErrorCode::RequestExpired | ErrorCode::CursorExpired => {
+            S3ErrorCode::InternalError
+        }
     };
     S3Error::with_message(code, error.message)
 }

@@ -21,6 +21,8 @@ class ErrorDetail(msgspec.Struct):
         "bucket_exists",
         "bucket_not_empty",
         "invalid_part",
+        "quota_exceeded",
+        "cursor_expired",
         "request_aborted",
         "request_expired",
         "precondition_failed",

@@ -36,8 +36,10 @@ fn get_status_code(code: ErrorCode) -> Code {
         ErrorCode::RequestAborted => Code::Aborted,
         ErrorCode::BucketNotEmpty
         | ErrorCode::InvalidPart
+        | ErrorCode::QuotaExceeded
         | ErrorCode::RequestExpired
         | ErrorCode::PreconditionFailed => Code::FailedPrecondition,
+        ErrorCode::CursorExpired => Code::OutOfRange,
         ErrorCode::RetryLater => Code::Unavailable,
         ErrorCode::OutcomeUnknown => Code::DeadlineExceeded,
         ErrorCode::InsufficientStorage => Code::ResourceExhausted,

@@ -45,14 +45,16 @@ pub(crate) struct RelayId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RelayMessage {
     Request {
+        #[serde(serialize_with = "zonemeta_protocol::tag_unless_hot")]
         request: ShardRequest,
         size_bytes: u32,
         timeout_ms: u32,
     },
-    Response(Result<Reply, Rejection>),
+    Response(#[serde(serialize_with = "zonemeta_protocol::tag_unless_hot")] Result<Reply, Rejection>),
     /// From a node without a replica or with a late link to the leader, for any voter; or from a voter that reaches no
     /// other, for a standby's node. From version 6 on.
     IndirectRequest {
+        #[serde(serialize_with = "zonemeta_protocol::tag_unless_hot")]
         request: ShardRequest,
         size_bytes: u32,
         timeout_ms: u32,

@@ -35,6 +35,7 @@ macro_rules! declare_stored_types {
 
         #[test]
         fn keep_layout_of_stored_types() {
+            $crate::codec::IS_TRACING_LAYOUT.set(true);
             let mut schema = ::zonemeta_format_check::Schema::default();
             $($(schema.add_type::<$nested>(stringify!($nested), $crate::codec::encode);)+)?
             $(schema.add_type::<$stored>(stringify!($stored), $crate::codec::encode);)+

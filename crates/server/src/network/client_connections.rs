@@ -153,7 +153,7 @@ impl ClientConnections {
     /// Decodes the requests that other workers have read.
     pub fn decode_batch(&mut self, batch: &RequestBatch) {
         for (&(origin, id), payload) in batch.iter_frames() {
-            match codec::decode(payload) {
+            match codec::decode_message(payload) {
                 Ok(request) => self.router.accept_request(origin, request, payload.len()),
                 Err(error) => self.router.reject_request(
                     origin.connection,
@@ -229,7 +229,7 @@ impl ClientConnections {
                 encode_frame(&self.router.build_rejection(id, OVERLOADED), &mut rejection);
                 frame = &rejection;
             }
-            socket.queue_frames(frame);
+            socket.queue_messages::<Response>(frame, |_| true);
             sent_bytes += frame.len() as u64;
             state.unanswered_count -= 1;
             let is_more_expected =
@@ -286,7 +286,7 @@ impl Router {
                     continue;
                 }
             }
-            let request: Request = codec::decode(payload)?;
+            let request: Request = codec::decode_message(payload)?;
             state.timeout_ms = request.timeout_ms;
             has_relay |= matches!(request.body, RequestBody::Relay(..));
             match self.host.assignment.find_request_worker(&request.body) {

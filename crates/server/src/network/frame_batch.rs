@@ -127,7 +127,7 @@ mod tests {
         responses.iter().for_each(|response| batch.push_response(ConnectionId(1), response));
         let (read_ids, decoded): (Vec<_>, Vec<Response>) = batch
             .iter_frames()
-            .map(|(header, frame)| (header.read_id, codec::decode::<Response>(&frame[4..]).unwrap()))
+            .map(|(header, frame)| (header.read_id, codec::decode_message::<Response>(&frame[4..]).unwrap()))
             .unzip();
         assert_eq!(read_ids, [Some(9), Some(9), Some(9), None]);
         assert_eq!(decoded, responses);

@@ -162,7 +162,7 @@ impl PeerConnections {
             self.sockets.read_next_socket(|token, peer| {
                 peer.state.used_at = now;
                 while let Some(payload) = peer.socket.take_frame()? {
-                    let frame: PeerFrame = codec::decode(payload)?;
+                    let frame: PeerFrame = codec::decode_message(payload)?;
                     if let Some(incarnation) =
                         frame.get_sender_incarnation().filter(|_| !peer.state.is_dialed)
                     {
@@ -241,7 +241,7 @@ impl PeerConnections {
         let Some(token) = route.and_then(|route| route.joining_token) else { return false };
         let Some(peer) = self.sockets.entries.get_mut(&token) else { return false };
         if peer.socket.count_queued_bytes() == 0 {
-            peer.socket.queue_frames(frame);
+            peer.socket.queue_messages::<PeerFrame>(frame, |_| true);
             self.unwritten_tokens.push(token);
         }
         true
@@ -252,7 +252,7 @@ impl PeerConnections {
         let is_queued = match token.and_then(|token| self.sockets.entries.get_mut(&token)) {
             Some(peer) if peer.socket.count_queued_bytes() < SEND_QUEUE_BYTES => {
                 self.unwritten_tokens.extend(token.filter(|_| peer.socket.count_queued_bytes() == 0));
-                peer.socket.queue_frames(frames);
+                peer.socket.queue_messages::<PeerFrame>(frames, |_| true);
                 peer.state.used_at = now;
                 true
             }

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use zonemeta_client::{Client, ForwardedRequest, Forwarder, Options, PROXY_REFUSAL, ReplySink};
 use zonemeta_http::MAX_TIMEOUT_MS;
+use zonemeta_protocol::codec::Positional;
 use zonemeta_protocol::{
     EncodedOperation, Operation, Output, Rejection, Reply, Request, RequestBody, Response,
 };
-use zonemeta_transport::{FrameReader, FrameSender, Role, TransportError, accept_proxy_caller};
+use zonemeta_transport::{FrameReader, FrameSender, Role, SendError, TransportError, accept_proxy_caller};
 
 use super::Proxy;
 use crate::frontend::{Monitored, RequestWeight, load, read_tcp_info};
@@ -33,7 +34,27 @@ struct CallerConnection {
     has_refused_command: AtomicBool,
 }
 
-struct ResponseQueue(FrameSender, Arc<Proxy>);
+struct ResponseQueue {
+    sender: FrameSender,
+    proxy: Arc<Proxy>,
+    reads_tagged_messages: bool,
+}
+
+impl ResponseQueue {
+    fn send_response(&self, response: &Response) -> Result<usize, SendError> {
+        match self.reads_tagged_messages {
+            true => self.sender.send_message(response),
+            false => self.sender.send_message(&Positional(response)),
+        }
+    }
+
+    fn force_response(&self, response: &Response) {
+        _ = match self.reads_tagged_messages {
+            true => self.sender.force_message(response),
+            false => self.sender.force_message(&Positional(response)),
+        };
+    }
+}
 
 impl Proxy {
     pub(super) async fn serve_connection(self: Arc<Self>, socket: AcceptedSocket, client: Client) {
@@ -53,7 +74,11 @@ impl Proxy {
             proxy: self.clone(),
             client,
             role: frontend.limit_role(stream.remote_role),
-            responses: Arc::new(ResponseQueue(responses, self)),
+            responses: Arc::new(ResponseQueue {
+                sender: responses,
+                proxy: self,
+                reads_tagged_messages: stream.remote_hello.reads_tagged_messages(),
+            }),
             has_refused_command: false.into(),
         };
         let write = writer.write_paced_frames(
@@ -73,7 +98,7 @@ impl Proxy {
 impl CallerConnection {
     async fn read_requests(&self, mut reader: FrameReader) -> Result<Infallible, TransportError> {
         loop {
-            self.responses.0.wait_for_capacity().await.map_err(|_| TransportError::Closed)?;
+            self.responses.sender.wait_for_capacity().await.map_err(|_| TransportError::Closed)?;
             reader.wait_for_frame().await?;
             let result = self.client.forward_operations(|forwarder| {
                 let mut request_count = 0;
@@ -111,7 +136,7 @@ impl CallerConnection {
             }
             _ => Err(Rejection::InvalidArgument("the request is for a node; this is a proxy".into())),
         };
-        _ = self.responses.0.force_message(&build_response(id, result));
+        self.responses.force_response(&build_response(id, result));
     }
 
     /// Returns whether the caller must try its next proxy. Operator commands diagnose and end outages, so a proxy that
@@ -151,21 +176,21 @@ impl CallerConnection {
 
 impl ReplySink for ResponseQueue {
     fn is_closed(&self) -> bool {
-        self.0.is_closed()
+        self.sender.is_closed()
     }
 
     fn send_reply(&self, service_time: Duration, request: ForwardedRequest, reply: Reply) {
         // The load keeps the threads from writing to one cache line.
-        if !self.1.has_served_request.load(Ordering::Relaxed) && is_from_shard(&reply) {
-            self.1.has_served_request.store(true, Ordering::Relaxed);
+        if !self.proxy.has_served_request.load(Ordering::Relaxed) && is_from_shard(&reply) {
+            self.proxy.has_served_request.store(true, Ordering::Relaxed);
         }
         let mut response = build_response(request.id, Ok(reply));
         response.service_time_ms = service_time.as_millis().try_into().unwrap_or(u16::MAX);
-        if self.0.send_message(&response).is_err() {
+        if self.send_response(&response).is_err() {
             if request.is_read {
                 response.result = Err(OVERLOADED);
             }
-            _ = self.0.force_message(&response);
+            self.force_response(&response);
         }
     }
 }

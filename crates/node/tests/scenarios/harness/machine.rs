@@ -252,7 +252,9 @@ impl Machine {
             frames = joiner.handle_tick();
         }
         for packet in packets.iter().filter(|packet| packet.header.kind != Kind::NodeHeartbeat) {
-            frames.extend(joiner.handle_frame(packet.header.from, codec::decode(&packet.bytes).unwrap())?);
+            frames.extend(
+                joiner.handle_frame(packet.header.from, codec::decode_message(&packet.bytes).unwrap())?,
+            );
         }
         frames.iter().for_each(|(to, frame)| network.send_frame(time, self.settings.node_id, *to, frame));
         if joiner.is_joined() {
@@ -310,10 +312,10 @@ impl Member {
     fn receive_packets(&mut self, now: Now, packets: Vec<Packet>) {
         for Packet { header, bytes } in packets {
             if header.kind == Kind::NodeHeartbeat {
-                self.node.liveness.handle_heartbeat(now, codec::decode(&bytes).unwrap());
+                self.node.liveness.handle_heartbeat(now, codec::decode_message(&bytes).unwrap());
                 continue;
             }
-            let frame: PeerFrame = codec::decode(&bytes).unwrap();
+            let frame: PeerFrame = codec::decode_message(&bytes).unwrap();
             for (worker_index, frame) in frame.split_by_worker(&self.node.assignment) {
                 self.inputs.push((worker_index, Input::Peer { from: header.from, frame }));
             }

@@ -149,19 +149,19 @@ impl Network {
         let (from, to) = (heartbeat.from, heartbeat.to);
         let header =
             Header { sent_at, from, to, kind: Kind::NodeHeartbeat, shard_id: None, is_to_standby: false };
-        self.send_packet(header, codec::encode(heartbeat));
+        self.send_packet(header, codec::encode_message(heartbeat));
     }
 
     pub(super) fn send_frame(&mut self, sent_at: Duration, from: NodeId, to: NodeId, frame: &PeerFrame) {
         let header =
             Header { sent_at, from, to, kind: Kind::Keepalive, shard_id: None, is_to_standby: false };
-        let bytes = codec::encode(frame);
+        let bytes = codec::encode_message(frame);
         let text = describe_start(frame);
         if let Some(kind) = parse_kind(&text, "PeerFrame(Join(").or_else(|| parse_kind(&text, "PeerFrame(")) {
             return self.send_packet(Header { kind, ..header }, bytes);
         }
         let (prefix, body) = bytes.split_at(if text.starts_with("PeerFrame(Versioned") { 2 } else { 1 });
-        let (sender, messages): ReplicationFrame = codec::decode(body).unwrap();
+        let (sender, messages): ReplicationFrame = codec::decode_message(body).unwrap();
         if messages.is_empty() {
             return self.send_packet(header, bytes);
         }
@@ -171,7 +171,7 @@ impl Network {
             let kind = kind.unwrap_or_else(|| panic!("Kind has no variant for {text}"));
             let (shard_id, is_to_standby) = (Some(message.shard_id), message.to.is_standby());
             let header = Header { kind, shard_id, is_to_standby, ..header };
-            self.send_packet(header, [prefix, &codec::encode(&(sender, vec![message]))].concat());
+            self.send_packet(header, [prefix, &codec::encode_message(&(sender, vec![message]))].concat());
         }
     }
 

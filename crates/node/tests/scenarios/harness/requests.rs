@@ -82,7 +82,7 @@ impl Cluster {
         let received_at = self[node_id].read_clocks(self.time).monotonic;
         let worker_index =
             self[node_id].get_node().map_or(0, |node| node.assignment.find_request_worker(&request.body));
-        let size_bytes = codec::encode(&request).len();
+        let size_bytes = codec::encode_message(&request).len();
         let input = Input::Request { connection: ConnectionId(0), request, size_bytes, received_at };
         self[node_id].send_input(worker_index, input);
         self.request_count
