@@ -188,6 +188,9 @@ impl Liveness {
             output.heartbeats = self.build_heartbeats(now);
         }
         let mut view = self.build_view();
+        if view.is_draining {
+            view.drain_started_at.get_or_insert(now.monotonic);
+        }
         if view != *self.view {
             output.is_urgent = !view.is_equivalent(&self.view);
             view.generation += u64::from(output.is_urgent);
@@ -273,6 +276,7 @@ impl Liveness {
             is_stalled: self.is_stalled,
             read_fault: self.disk.read_fault,
             is_draining: self.is_draining,
+            drain_started_at: self.view.drain_started_at,
             is_lossy: self.network.is_lossy,
             is_congested: self.network.is_congested,
             local_delay: self.network.local_delay,

@@ -25,6 +25,8 @@ pub struct Support {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PeerView {
     pub node_id: NodeId,
+    /// When the node last became a peer.
+    pub added_at: MonotonicTime,
     /// The incarnation that most recently passed the witness check in both directions. Frames from any other
     /// are dropped.
     pub incarnation: Option<Incarnation>,
@@ -64,6 +66,8 @@ pub struct PeerView {
     pub is_draining: bool,
     /// See [`LivenessView::is_lossy`].
     pub is_lossy: bool,
+    /// Since when this link has lost about a third or more of the heartbeats in either direction.
+    pub heavy_loss_since: Option<MonotonicTime>,
     pub is_congested: bool,
     /// The queueing delay that all of the peer's links share.
     pub local_delay: Duration,
@@ -101,6 +105,8 @@ pub struct LivenessView {
     pub read_fault: Option<ReadFault>,
     /// Whether this node is about to stop.
     pub is_draining: bool,
+    /// When `is_draining` was first published.
+    pub drain_started_at: Option<MonotonicTime>,
     /// Whether nearly all of this node's links lose packets or delay frames, or its links to both other voters of a
     /// shard delay frames.
     pub is_lossy: bool,

@@ -1,9 +1,9 @@
-//! A node's entry in the registry, and its validation.
+//! A node's entry in the registry, its validation and its failure domain.
 
 use serde::{Deserialize, Serialize};
 
 use crate::limits::validate_range;
-use crate::{Error, NodeId};
+use crate::{ClusterMap, Error, NodeId};
 
 pub const MAX_NODE_COUNT: usize = 1000;
 const MAX_ZONE_NAME_BYTES: usize = 63;
@@ -35,6 +35,43 @@ impl NodeInfo {
             )));
         }
         Ok(())
+    }
+
+    /// Returns the name that this node shares with the nodes of its zone that one host or rack failure stops too.
+    pub fn get_failure_domain(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    }
+
+    pub fn shares_failure_domain(&self, other: &NodeInfo) -> bool {
+        self.zone == other.zone && self.get_failure_domain() == other.get_failure_domain()
+    }
+}
+
+impl ClusterMap {
+    /// False if the map lacks either node.
+    pub fn are_in_same_zone(&self, first: NodeId, second: NodeId) -> bool {
+        self.find_node(first)
+            .zip(self.find_node(second))
+            .is_some_and(|(first, second)| first.zone == second.zone)
+    }
+
+    /// False if the map lacks either node.
+    pub fn are_in_same_failure_domain(&self, first: NodeId, second: NodeId) -> bool {
+        self.find_node(first)
+            .zip(self.find_node(second))
+            .is_some_and(|(first, second)| first.shares_failure_domain(second))
+    }
+
+    /// Iterates over the other nodes of `node`'s zone in the cyclic order of IDs, those of its own failure domain last.
+    /// The n-th of a domain's consecutive nodes starts n nodes later, so that they do not all prefer the same ones.
+    pub fn iter_zone_neighbors<'a>(&'a self, node: &'a NodeInfo) -> impl Iterator<Item = &'a NodeInfo> {
+        let (lower, higher) = self.nodes.split_at(self.nodes.partition_point(|other| other.id < node.id));
+        let others =
+            higher.iter().chain(lower).filter(|other| other.zone == node.zone && other.id != node.id);
+        let offset = others.clone().rev().take_while(|other| other.shares_failure_domain(node)).count();
+        let independent = others.clone().filter(|other| !other.shares_failure_domain(node));
+        let colocated = others.filter(|other| other.shares_failure_domain(node));
+        independent.clone().skip(offset).chain(independent.take(offset)).chain(colocated)
     }
 }
 

@@ -1,12 +1,20 @@
 //! Counts the heartbeats from one peer that the network lost.
 
-/// The peer's last 64 heartbeats, which span 3.2 s.
+/// Of 128 heartbeats. A loss of 20% takes 26 and one of 40% takes 51, with standard deviations of 4.5 and 5.5.
+const HEAVY_LOSS_START_COUNT: u32 = 40;
+const HEAVY_LOSS_END_COUNT: u32 = 30;
+
+pub(super) fn is_loss_heavy(loss_count: u32, was_heavy: bool) -> bool {
+    loss_count >= if was_heavy { HEAVY_LOSS_END_COUNT } else { HEAVY_LOSS_START_COUNT }
+}
+
+/// The peer's last 128 heartbeats, which span 6.4 s.
 #[derive(Default)]
 pub(super) struct LossWindow {
     /// `None` before the first heartbeat of an incarnation.
     latest_round: Option<u64>,
     /// Bit `n` is set if round `latest_round - n` has not arrived.
-    missing_rounds: u64,
+    missing_rounds: u128,
 }
 
 impl LossWindow {
@@ -17,13 +25,17 @@ impl LossWindow {
             self.latest_round = Some(round);
             self.missing_rounds = !((!self.missing_rounds).unbounded_shl(distance) | 1);
         } else {
-            self.missing_rounds &= !1_u64.unbounded_shl(distance);
+            self.missing_rounds &= !1_u128.unbounded_shl(distance);
         }
     }
 
-    /// Consecutive lost heartbeats are one gap, so an outage counts once however long it was.
+    pub fn count_losses(&self) -> u32 {
+        self.missing_rounds.count_ones()
+    }
+
+    /// Covers the last 64 heartbeats. Consecutive lost ones are one gap, so an outage counts once however long it was.
     pub fn count_gaps(&self) -> u8 {
-        (self.missing_rounds & !(self.missing_rounds << 1)).count_ones() as u8
+        ((self.missing_rounds & !(self.missing_rounds << 1)) as u64).count_ones() as u8
     }
 }
 

@@ -13,7 +13,7 @@ use zonemeta_protocol::{MonotonicTime, NodeId};
 use self::delay::DelayEstimator;
 use self::detector::{FailureDetector, MAX_FAILURE_TIMEOUT};
 use self::duplicate::DuplicateDetector;
-use self::loss::LossWindow;
+use self::loss::{LossWindow, is_loss_heavy};
 use crate::heartbeat::Echo;
 use crate::network_health::LOSSY_GAP_COUNT;
 use crate::tracker::STARTUP_ROUND_COUNT;
@@ -31,6 +31,8 @@ const PROBE_DELAY_RETENTION: Duration = Duration::from_millis(3200);
 #[derive(Clone, Copy)]
 struct Arrival {
     incarnation: Incarnation,
+    round: u64,
+    echoed_time: Option<MonotonicTime>,
     sent_at: MonotonicTime,
     received_at: MonotonicTime,
     socket_delay: Duration,
@@ -66,8 +68,9 @@ pub(crate) struct Peer {
     inbound_loss: LossWindow,
     /// As the peer reported it.
     outbound_gap_count: u8,
-    /// An echo of an earlier time answers a heartbeat from before the peer was last dropped.
-    added_at: MonotonicTime,
+    /// One bit for each recent heartbeat that directly followed another. It is set if both echoed the same local
+    /// heartbeat, which shows that the next one was lost.
+    repeated_echoes: u128,
     /// The latest time at which a replica on either side needed the other node.
     needed_at: MonotonicTime,
     /// As of the peer's latest heartbeat.
@@ -82,7 +85,7 @@ pub(crate) struct Peer {
 impl Peer {
     pub fn new(node_id: NodeId, witnesses: WitnessList, now: MonotonicTime) -> Peer {
         Peer {
-            view: PeerView { node_id, witnesses, ..PeerView::default() },
+            view: PeerView { node_id, added_at: now, witnesses, ..PeerView::default() },
             arrival: None,
             duplicates: DuplicateDetector::default(),
             echoed_time: MonotonicTime::default(),
@@ -92,7 +95,7 @@ impl Peer {
             delay: DelayEstimator::default(),
             inbound_loss: LossWindow::default(),
             outbound_gap_count: 0,
-            added_at: now,
+            repeated_echoes: 0,
             needed_at: now,
             is_needed_by_peer: false,
             frame_received_at: MonotonicTime::default(),
@@ -224,7 +227,9 @@ impl Peer {
         {
             return;
         }
-        let is_current = |echo: &Echo| echo.nonce == nonce && (self.added_at..=now).contains(&echo.sent_at);
+        // An echo of an earlier time answers a heartbeat from before the peer was last dropped.
+        let is_current =
+            |echo: &Echo| echo.nonce == nonce && (self.view.added_at..=now).contains(&echo.sent_at);
         let Some(echo) = heartbeat.echo.filter(is_current) else { return };
         if self.view.incarnation != Some(incarnation) {
             if self.view.incarnation.is_some() && echo.sent_at <= self.echoed_time {
@@ -256,18 +261,38 @@ impl Peer {
 
     /// Returns false if a later heartbeat has overtaken this one.
     fn record_arrival(&mut self, now: MonotonicTime, heartbeat: &Heartbeat) -> bool {
-        let &Heartbeat { sender: Witness { incarnation, .. }, sent_at, socket_delay, .. } = heartbeat;
+        let &Heartbeat { sender: Witness { incarnation, .. }, round, sent_at, socket_delay, .. } = heartbeat;
         let previous = self.arrival.filter(|previous| previous.incarnation == incarnation);
         if previous.is_none() {
-            self.inbound_loss = LossWindow::default();
+            (self.inbound_loss, self.repeated_echoes) = Default::default();
         }
-        self.inbound_loss.record_arrival(heartbeat.round);
+        self.inbound_loss.record_arrival(round);
         if previous.is_some_and(|previous| previous.sent_at > sent_at) {
             return false;
         }
-        self.arrival = Some(Arrival { incarnation, sent_at, received_at: now, socket_delay });
+        let echoed_time = heartbeat.echo.map(|echo| echo.sent_at);
+        if let Some(previous) = previous.filter(|previous| round.checked_sub(1) == Some(previous.round)) {
+            self.repeated_echoes =
+                self.repeated_echoes << 1 | u128::from(previous.echoed_time == echoed_time);
+        }
+        self.arrival =
+            Some(Arrival { incarnation, round, echoed_time, sent_at, received_at: now, socket_delay });
         self.outbound_gap_count = heartbeat.gap_count;
+        self.update_heavy_loss(now);
         true
+    }
+
+    /// The gap counts exclude an outage, and the echoes that jitter or a longer local interval repeats.
+    fn update_heavy_loss(&mut self, now: MonotonicTime) {
+        let since = self.view.heavy_loss_since;
+        let directions = [
+            (self.inbound_loss.count_gaps(), self.inbound_loss.count_losses()),
+            (self.outbound_gap_count, self.repeated_echoes.count_ones()),
+        ];
+        let is_heavy = |(gap_count, loss_count)| {
+            gap_count >= LOSSY_GAP_COUNT && is_loss_heavy(loss_count, since.is_some())
+        };
+        self.view.heavy_loss_since = since.or(Some(now)).filter(|_| directions.into_iter().any(is_heavy));
     }
 
     fn update_view(&mut self, now: MonotonicTime, heartbeat: &Heartbeat, echo: Echo) {

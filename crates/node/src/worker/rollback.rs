@@ -66,7 +66,7 @@ impl Worker {
         if log.coverage_write_number <= log.synced_write_number {
             log.covering_keys.drain(..).for_each(|key| suspensions.record_coverage(self.index, key));
         }
-        if self.has_transferred_leaders() {
+        if self.has_transferred_roles() {
             suspensions.record_drain(now, &self.context.view, self.index);
         }
         for suspension in self.context.rollback.iter_unconfirmed_suspensions() {
@@ -95,13 +95,15 @@ impl Worker {
         }
     }
 
-    fn has_transferred_leaders(&self) -> bool {
+    fn has_transferred_roles(&self) -> bool {
         self.context.view.is_draining
             && !self.shards.values().any(|shard| shard.replica.has_transfer_target(&self.context))
+            && !self.iter_replicas().any(|replica| replica.is_awaiting_standbys(&self.context))
+            && !self.standbys.is_awaiting_replacement(&self.context)
     }
 
     pub(super) fn is_drained(&self) -> bool {
-        self.context.rollback.suspensions.has_departed && self.has_transferred_leaders()
+        self.context.rollback.suspensions.has_departed && self.has_transferred_roles()
     }
 
     pub(super) fn advance_rollback_check(&mut self, shard_id: ShardId) {

@@ -28,6 +28,7 @@ mod relay;
 mod removal;
 mod replacement;
 mod rollbacks;
+mod same_zone_standbys;
 mod slow_disks;
 mod slow_networks;
 mod snapshots;

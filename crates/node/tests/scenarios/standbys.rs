@@ -498,10 +498,24 @@ fn continue_downtime_of_lossy_voter_in_child_of_split() {
     assert_eq!(standby_counts, [2, 2]);
 }
 
-/// journal/lossy-voter-gets-no-standbys.md has the cause.
 #[test]
-#[should_panic(expected = "the new leader restarts standby_delay")]
-fn known_issue_restart_downtime_of_lossy_voter_under_new_leader() {
+fn add_standbys_to_idle_shard_while_a_voter_loses_many_heartbeats() {
+    for (probability, is_inbound_lost, is_outbound_lost) in
+        [(0.4, true, true), (0.6, true, true), (0.5, true, false), (0.5, false, true)]
+    {
+        let (mut cluster, [leader, follower, lossy]) = Cluster::start();
+        let standbys = [leader, follower].map(|node_id| cluster.add_node(node_id));
+        lose_heartbeats(&mut cluster, probability, move |header| {
+            is_inbound_lost && header.to == lossy || is_outbound_lost && header.from == lossy
+        });
+        wait_for_standbys(&mut cluster, standbys.into());
+        cluster.assert_throughout(30 * SECOND, "the standbys stay", |c| list_standbys(c).len() == 2);
+        assert_recovery_without_standbys(&mut cluster);
+    }
+}
+
+#[test]
+fn continue_downtime_of_lossy_voter_under_new_leader() {
     let (mut cluster, [leader, follower, lossy]) =
         Cluster::start_with(0, |settings| settings.replication.standby_delay = 9 * SECOND);
     let standbys = [leader, follower].map(|node_id| cluster.add_node(node_id));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use zonemeta_protocol::{ClusterMap, NodeId, NodeMode, ShardDescriptor, ShardId, ShardLoad};
 
 use super::divide_or_zero;
@@ -19,6 +20,8 @@ const IDLE_TOLERANCE: f64 = 0.3;
 pub struct Node {
     pub id: NodeId,
     pub zone: usize,
+    /// The index of the first node of its failure domain.
+    pub failure_domain: usize,
     pub state: NodeState,
     /// The core count times `core_weight`.
     pub cores: f64,
@@ -275,6 +278,7 @@ fn build_nodes(input: &PlannerInput, zones: &[Vec<usize>]) -> Vec<Node> {
         let mut node = Node {
             id,
             zone: 0,
+            failure_domain: 0,
             state,
             cores: core_count * core_weight,
             core_weight,
@@ -290,6 +294,11 @@ fn build_nodes(input: &PlannerInput, zones: &[Vec<usize>]) -> Vec<Node> {
         node
     };
     let mut nodes: Vec<Node> = input.map.nodes.iter().map(|node| build_node(node.id)).collect();
+    let mut first_indexes = FxHashMap::default();
+    for (index, info) in input.map.nodes.iter().enumerate() {
+        nodes[index].failure_domain =
+            *first_indexes.entry((&info.zone, info.get_failure_domain())).or_insert(index);
+    }
     for (zone, members) in zones.iter().enumerate() {
         members.iter().for_each(|&node| nodes[node].zone = zone);
     }

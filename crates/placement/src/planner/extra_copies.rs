@@ -135,7 +135,7 @@ impl<'a> ExtraCopies<'a> {
         }
     }
 
-    /// Prefers a peer of one surviving voter, which is in the zone of the other.
+    /// Prefers a node outside the surviving voters' failure domains, and then a peer of one, which is in the zone of the other.
     fn choose_target(&self, shard: &Shard, replicas: &Replicas) -> Option<usize> {
         let nodes = &self.cluster.nodes;
         let survivors = shard.voters.into_iter().filter(|&voter| nodes[voter].is_live());
@@ -151,11 +151,20 @@ impl<'a> ExtraCopies<'a> {
             f64::from(self.counts[node]) / (self.share_per_core * nodes[node].cores)
                 + NEW_PEER_PRICE * new_peer_count as f64
         };
-        let compare_costs = |a: &usize, b: &usize| compute_cost(*a).total_cmp(&compute_cost(*b));
+        let is_colocated = |node: usize| {
+            survivors.clone().any(|voter| nodes[voter].failure_domain == nodes[node].failure_domain)
+        };
+        let compare_costs = |&a: &usize, &b: &usize| {
+            is_colocated(a).cmp(&is_colocated(b)).then_with(|| compute_cost(a).total_cmp(&compute_cost(b)))
+        };
         let peers = survivors
             .clone()
             .flat_map(|voter| (0..ZONE_COUNT).flat_map(move |zone| replicas.peers.iter_peers(voter, zone)));
         let best_peer = peers.filter(is_eligible).min_by(compare_costs);
-        best_peer.or_else(|| (0..nodes.len()).filter(is_eligible).min_by(compare_costs))
+        if best_peer.is_some_and(|peer| !is_colocated(peer)) {
+            return best_peer;
+        }
+        let better_nodes = (0..nodes.len()).filter(|&node| best_peer.is_none() || !is_colocated(node));
+        better_nodes.filter(is_eligible).min_by(compare_costs).or(best_peer)
     }
 }

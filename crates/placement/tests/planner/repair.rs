@@ -96,6 +96,28 @@ fn add_extra_copies_while_a_zone_is_down() {
 }
 
 #[test]
+fn place_extra_copies_outside_the_failure_domains_of_the_voters() {
+    for host_count in [1, 2] {
+        let mut model = Model::new([4; 3], 16, 2);
+        for zone in 0..3 {
+            for (index, id) in model.list_zone(zone).into_iter().enumerate() {
+                let mut node = model.input.map.find_node(id).unwrap().clone();
+                node.address = format!("host-{zone}-{}:{id}", index % host_count);
+                std::sync::Arc::make_mut(&mut model.input.map).insert_nodes(vec![node]);
+            }
+        }
+        model.stop_nodes(&model.list_zone(1));
+        model.run_rounds(1_000);
+        let map = &model.input.map;
+        for shard in map.iter_groups() {
+            let holder = shard.extra_copy.unwrap();
+            let is_colocated = shard.nodes.iter().any(|&voter| map.are_in_same_failure_domain(voter, holder));
+            assert_eq!(is_colocated, host_count == 1, "{shard:?}");
+        }
+    }
+}
+
+#[test]
 fn apply_a_zone_delay_that_is_below_the_node_delay() {
     let mut model = Model::new([3; 3], 16, 7);
     model.input.settings.zone_repair_delay = Duration::from_secs(10);

@@ -7,8 +7,9 @@ use zonemeta_protocol::MonotonicTime;
 use super::Replica;
 use super::catch_up::{AcknowledgementLatency, CatchUp};
 use super::confirmation::Rounds;
-use super::standby_membership::StandbyTimers;
+use super::standby_placement::StandbySearch;
 use super::standby_replication::StandbyProgress;
+use super::standby_timers::StandbyTimers;
 use super::tail::TailGrant;
 use super::transfer::TransferPhase;
 use crate::membership::Member;
@@ -59,6 +60,7 @@ pub(super) struct Leadership {
     pub standbys: Vec<StandbyProgress>,
     pub elected_at: MonotonicTime,
     pub standby_timers: StandbyTimers,
+    pub standby_search: StandbySearch,
     pub rounds: Rounds,
     pub transfer: TransferPhase,
 }

@@ -30,7 +30,9 @@ mod snapshot_staging;
 mod source_scrub;
 mod split;
 mod standby_membership;
+mod standby_placement;
 mod standby_replication;
+mod standby_timers;
 mod status;
 mod tail;
 mod tail_handoff;
@@ -108,8 +110,6 @@ pub struct Replica {
     election: Election,
     /// Present exactly while `raft` has the leader role.
     leadership: Option<Leadership>,
-    /// The term of the first election after a split, and the timers that this replica continues if it wins that term.
-    parent_timers: Option<(u64, standby_membership::StandbyTimers)>,
     snapshot_receiver: Option<SnapshotReceiver>,
     snapshot_failures: snapshot_space::SnapshotFailures,
     /// Also one that was refused. `None` once a peer has asked for rows since.
@@ -146,7 +146,6 @@ impl Replica {
             unsynced: VecDeque::new(),
             election: Election::default(),
             leadership: None,
-            parent_timers: None,
             snapshot_receiver: None,
             snapshot_failures: Default::default(),
             latest_offer: None,
@@ -333,12 +332,7 @@ impl Replica {
                 tracing::debug!(shard_id, term, "became leader");
                 context.election_count += 1;
                 self.election = Election::default();
-                let leadership = self.leadership.insert(Leadership::new(term, context.now.monotonic));
-                if let Some((first_term, timers)) = self.parent_timers.take()
-                    && first_term == term
-                {
-                    leadership.standby_timers = timers;
-                }
+                self.leadership = Some(Leadership::new(term, context.now.monotonic));
                 self.update_followers(context);
             }
             (true, true) => self.leadership.iter().for_each(|leadership| leadership.assert_term(term)),

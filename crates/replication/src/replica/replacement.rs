@@ -16,11 +16,12 @@ use crate::replica_rows::ReplicaHeader;
 impl Replica {
     /// Proposes the next step. Returns whether one is due, or will be without a change of the liveness view.
     pub(super) fn tick_membership(&mut self, context: &mut ReplicaContext) -> bool {
-        self.update_standby_timers(context);
+        let is_searching = self.update_standby_search(context);
         let Some(change) = self.plan_membership_change(context).or_else(|| self.plan_standby_change(context))
         else {
             let is_live = |voter| Self::find_live_member(context, voter).is_some();
-            return self.iter_promotions(context).next().is_some()
+            return is_searching
+                || self.iter_promotions(context).next().is_some()
                 || self.find_rebuilding_voter().is_some_and(is_live);
         };
         if self.is_serving(context, context.now.monotonic)

@@ -16,7 +16,6 @@ use zonemeta_storage::{StorageResult, WriteBatch, WriteBatchBuilder};
 
 use super::Replica;
 use super::creation::HeaderState;
-use super::standby_membership::StandbyTimers;
 use crate::change_history::{ChangeHistory, RowState};
 use crate::command::Command;
 use crate::log_record::{EntryId, VoteState};
@@ -30,14 +29,13 @@ pub struct ChildReplica {
     pub parent_id: ShardId,
     /// The log write of the parent's worker that must be synced before the child starts.
     pub write_number: u64,
-    /// Present if the parent leads.
-    parent_timers: Option<StandbyTimers>,
+    is_parent_leader: bool,
 }
 
 impl ChildReplica {
     pub(super) fn new(header: ReplicaHeader, applied: AppliedState, parent_id: ShardId) -> ChildReplica {
         let recovered = ReplayedReplica::new(header, applied, VoteState::default(), LogStore::default());
-        ChildReplica { recovered, parent_id, write_number: 0, parent_timers: None }
+        ChildReplica { recovered, parent_id, write_number: 0, is_parent_leader: false }
     }
 
     pub(super) fn with_history(mut self, history: ChangeHistory) -> ChildReplica {
@@ -55,12 +53,8 @@ impl ChildReplica {
         if replica.header.is_installing {
             replica.header_state = HeaderState::Unflushed;
         }
-        if let Some(timers) = self.parent_timers
-            && replica.raft.is_voter()
-            && replica.is_current(context)
-        {
+        if self.is_parent_leader && replica.raft.is_voter() && replica.is_current(context) {
             replica.raft.start_election();
-            replica.parent_timers = Some((replica.raft.get_term(), timers));
             replica.delay_campaign(context);
         }
         replica
@@ -155,10 +149,7 @@ impl Replica {
             ranges.insert(child_id, header.descriptor.range.clone());
             context.children.push_back(ChildReplica {
                 write_number: context.log_write_number,
-                parent_timers: self
-                    .leadership
-                    .as_ref()
-                    .map(|leadership| leadership.standby_timers.copy_downtimes()),
+                is_parent_leader: self.leadership.is_some(),
                 ..ChildReplica::new(header, applied, parent_id).with_history(history)
             });
         }

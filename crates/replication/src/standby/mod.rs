@@ -1,6 +1,6 @@
 //! Voters without rows, which keep a shard writable when a second of its three voters fails.
 //!
-//! Once a voter has been down for a while, the leader adds one standby in the zone of each other voter, and
+//! While a voter is absent, the leader adds two standbys in its zone, or else one in the zone of each other voter, and
 //! [shares the absent voter's vote](crate::quorum) with them. The two remaining voters are still a quorum, so the
 //! standbys receive no entry until one of those fails too. They then hold the log from that point, until two voters
 //! have it again. A standby never leads, and hands its entries to a voter that can.
@@ -8,6 +8,8 @@
 //! Its state is in the shared log, apart from [archived](crate::archive) entries. docs/standbys.md has the argument.
 
 mod messages;
+mod search;
+mod stop;
 mod voter;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -16,6 +18,7 @@ use zonemeta_protocol::{ClusterMap, NodeId, Position, ShardId, StandbyInspection
 use zonemeta_storage::StorageResult;
 
 pub(crate) use self::messages::{StandbyAppend, StandbyResponse};
+pub(crate) use self::search::ZoneSearch;
 pub use self::voter::{Standby, StandbyHeader};
 use crate::message::Body;
 use crate::rollback::{LocalVoter, ReplicaKey};
@@ -149,7 +152,17 @@ impl Standbys {
 
     /// Iterates over the nodes that standbys send to unasked. It may repeat nodes.
     pub fn iter_peer_nodes<'a>(&'a self, context: &'a ReplicaContext) -> impl Iterator<Item = NodeId> {
-        self.by_shard.values().flat_map(|standby| standby.list_peer_nodes(context))
+        self.by_shard.values().flat_map(|standby| {
+            standby
+                .list_peer_nodes(context)
+                .into_iter()
+                .chain(standby.search_substitutes(context).contacted_nodes)
+        })
+    }
+
+    /// Whether this node is stopping, and a leader is about to replace one of its standbys.
+    pub fn is_awaiting_replacement(&self, context: &ReplicaContext) -> bool {
+        self.by_shard.values().any(|standby| standby.search_substitutes(context).may_succeed)
     }
 
     /// Returns the term and the index of the last entry of the shard's standby.

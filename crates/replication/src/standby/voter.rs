@@ -9,7 +9,7 @@ use zonemeta_protocol::{
 };
 use zonemeta_storage::{KeySpan, StorageResult};
 
-use super::{StandbyAppend, StandbyResponse};
+use super::{StandbyAppend, StandbyResponse, ZoneSearch};
 use crate::archive::EntryArchive;
 use crate::log_record::{EntryId, LogChange, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
@@ -395,12 +395,20 @@ impl Standby {
         }
     }
 
-    /// While the node accepts no write, [`Standby::is_needed_for_quorum`] needs the voters' heartbeats, and must not rely
-    /// on the membership of a standby that has missed its removal.
+    pub(super) fn search_substitutes(&self, context: &ReplicaContext) -> ZoneSearch {
+        match self.is_removed() {
+            true => ZoneSearch::default(),
+            false => context.search_substitutes(self.get_key(), &self.header.configuration.membership),
+        }
+    }
+
+    /// While the node accepts no write, [`Standby::is_needed_for_quorum`] needs the voters' heartbeats. Neither it nor a
+    /// graceful stop may rely on the membership of a standby that has missed its removal.
     fn needs_voters(&self, context: &ReplicaContext) -> bool {
         !self.is_removed()
             && (self.has_entries()
                 || context.rollback.has_rollback_check(self.get_key())
+                || context.view.is_draining
                 || context.view.disk.is_rejecting_writes())
     }
 
