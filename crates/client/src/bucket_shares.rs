@@ -19,7 +19,7 @@ impl BucketShares {
     /// Returns the index of the share that `operation` counts toward. Operations without a bucket have one together.
     pub fn compute_index(operation: &Operation) -> u8 {
         let mut hasher = DefaultHasher::new();
-        get_bucket_name(operation).hash(&mut hasher);
+        operation.get_target().get_bucket().hash(&mut hasher);
         hasher.finish() as u8
     }
 
@@ -32,29 +32,4 @@ impl BucketShares {
     pub fn remove_bytes(&mut self, index: u8, size_bytes: usize) {
         self.0[usize::from(index)] -= size_bytes;
     }
-}
-
-fn get_bucket_name(operation: &Operation) -> Option<&str> {
-    Some(match operation {
-        Operation::CreateBucket { bucket, .. }
-        | Operation::GetBucket { bucket }
-        | Operation::DeleteBucket { bucket }
-        | Operation::GetObject { bucket, .. }
-        | Operation::GetVersion { bucket, .. }
-        | Operation::AcknowledgeGarbage { bucket, .. }
-        | Operation::PurgeBucket { bucket, .. }
-        | Operation::LocateKey { bucket, .. }
-        | Operation::SplitShard { bucket, .. }
-        | Operation::ResumeBucketDeletion { bucket, .. } => bucket,
-        Operation::PutObject(put) => &put.bucket,
-        Operation::DeleteObject(delete) => &delete.bucket,
-        Operation::Write { target, .. } | Operation::WriteToBucket { target, .. } => &target.bucket,
-        Operation::ListObjects(listing) => &listing.bucket,
-        Operation::ListVersions(request) => &request.listing.bucket,
-        Operation::ListUploads(request) => &request.listing.bucket,
-        Operation::ListParts(request) => &request.bucket,
-        Operation::ListGarbage(request) => &request.bucket,
-        Operation::GetOutcome { request_id } => &request_id.bucket,
-        _ => return None,
-    })
 }

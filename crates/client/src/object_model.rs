@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use zonemeta_protocol::limits::{MAX_VERSION_FLOOR, validate_range};
 use zonemeta_protocol::{
     BucketOptions, BucketSummary, Error, GarbagePage, Imported, ImportedVersion, ListGarbage, ListParts,
-    ListUploads, ListVersions, Mutation, Operation, Output, Part, PartPage, Record, Relocated, Relocation,
+    ListUploads, ListVersions, Mutation, Operation, Output, Part, PartPage, Record, Relocation, Revised,
     UploadCompletion, UploadPage, UploadWritten, VersionPage, WriteTarget, Written,
 };
 
@@ -51,7 +51,7 @@ impl Client {
         &self,
         target: WriteTarget,
         relocation: Relocation,
-    ) -> Result<Relocated, Error> {
+    ) -> Result<Revised, Error> {
         execute_typed!(
             self,
             Operation::from_mutation(target, Mutation::Relocate(relocation)),

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
-use zonemeta_protocol::limits::{MAX_KEY_BYTES, MAX_PAGE_ENTRIES, validate_bucket_name};
-use zonemeta_protocol::{Error, ErrorCode, ListObjects, Operation};
+use zonemeta_protocol::limits::validate_bucket_name;
+use zonemeta_protocol::{Error, ErrorCode, Operation, OperationMemory, Target};
 
 use crate::Call;
 use crate::failure::truncate_text;
@@ -27,16 +27,8 @@ const MIN_REFUSED_RETRY_BYTES: usize = 4 << 10;
 const MAX_UNPARSED_RETRY_COUNT: u8 = 64;
 /// Smaller calls need no reservation. The limit on requests in progress bounds their total.
 const MIN_RESERVED_BYTES: usize = 16 << 10;
-/// The state of one operation in the client, and a result other than a large record or a page.
-const OPERATION_BYTES: usize = 3 << 10;
 /// The operation, its request to a shard, and the encoded frame.
 const REQUEST_COPY_COUNT: usize = 3;
-/// The calls to the stripes of a bucket.
-const STRIPE_CALL_BYTES: usize = 256 << 10;
-/// A page with locations and metadata, and the scans of one round.
-const CONTENT_PAGE_BYTES: usize = 10 << 20;
-/// `list_buckets` has no pages, and takes 250 bytes per bucket. This exceeds any bucket's share, so one runs at a time.
-const CATALOG_BYTES: usize = 1 << 30;
 /// No bucket has this name, so no other call waits behind `list_buckets`.
 const CATALOG_BUDGET_NAME: &str = "/";
 
@@ -61,7 +53,7 @@ impl RetryFilter {
     pub fn record_reservation(&self, body_bytes: usize, call: &Call, is_refused: bool) {
         if body_bytes >= MIN_REFUSED_RETRY_BYTES {
             let operation = is_refused.then(|| call.iter_operations().last()).flatten();
-            let bucket = operation.map(|operation| truncate_text(estimate_memory(operation).0).to_string());
+            let bucket = operation.map(|operation| truncate_text(get_budget_name(operation)).to_string());
             *self.0.lock().unwrap() = bucket.map(|bucket| (bucket, MAX_UNPARSED_RETRY_COUNT));
         }
     }
@@ -149,10 +141,13 @@ impl CallMemory {
         timeout: &mut Duration,
     ) -> Result<CallReservation<'_>, Error> {
         let (mut bucket, mut request_bytes, mut size_bytes) = ("", 0, 0);
-        for (name, owned_bytes, result_bytes) in call.iter_operations().map(estimate_memory) {
-            bucket = name;
-            request_bytes += size_of::<Operation>() + owned_bytes;
-            size_bytes += OPERATION_BYTES + REQUEST_COPY_COUNT * owned_bytes + result_bytes;
+        for operation in call.iter_operations() {
+            let memory = operation.estimate_memory();
+            bucket = get_budget_name(operation);
+            request_bytes += size_of::<Operation>() + memory.request_bytes;
+            size_bytes += OperationMemory::MAX_OVERHEAD_BYTES
+                + REQUEST_COPY_COUNT * memory.request_bytes
+                + memory.max_result_bytes;
         }
         if size_bytes < MIN_RESERVED_BYTES {
             return Ok(CallReservation::default());
@@ -217,44 +212,11 @@ impl CallMemory {
     }
 }
 
-/// Returns the bucket, the bytes that the operation owns, and the bytes that its result can take.
-fn estimate_memory(operation: &Operation) -> (&str, usize, usize) {
-    match operation {
-        Operation::PutObject(put) => (&put.bucket, put.key.len() + put.content.estimate_size_bytes(), 0),
-        Operation::Write { target, mutation } => {
-            (&target.bucket, target.key.len() + mutation.estimate_size_bytes(), 0)
-        }
-        Operation::DeleteObject(delete) => (&delete.bucket, delete.key.len(), 0),
-        Operation::GetObject { bucket, key } | Operation::GetVersion { bucket, key, .. } => {
-            (bucket, key.len(), 0)
-        }
-        Operation::ListObjects(listing) => estimate_listing_memory(listing, 0),
-        Operation::ListVersions(request) => estimate_listing_memory(
-            &request.listing,
-            usize::from(request.include_content) * CONTENT_PAGE_BYTES,
-        ),
-        Operation::ListUploads(request) => estimate_listing_memory(&request.listing, CONTENT_PAGE_BYTES),
-        Operation::ListParts(request) => (&request.bucket, request.key.len(), CONTENT_PAGE_BYTES / 4),
-        Operation::ListGarbage(request) => (&request.bucket, 0, CONTENT_PAGE_BYTES),
-        Operation::AcknowledgeGarbage { bucket, garbage_ids } => (
-            bucket,
-            garbage_ids.iter().map(|id| size_of_val(id) + id.len()).sum(),
-            garbage_ids.len() * OPERATION_BYTES,
-        ),
-        Operation::DeleteBucket { bucket } => (bucket, 0, STRIPE_CALL_BYTES),
-        Operation::ListBuckets => (CATALOG_BUDGET_NAME, 0, CATALOG_BYTES),
-        Operation::GetStatus => ("", 0, CONTENT_PAGE_BYTES),
-        _ => ("", 0, 0),
+fn get_budget_name(operation: &Operation) -> &str {
+    match operation.get_target() {
+        Target::Catalog => CATALOG_BUDGET_NAME,
+        target => target.get_bucket().unwrap_or_default(),
     }
-}
-
-fn estimate_listing_memory(listing: &ListObjects, content_bytes: usize) -> (&str, usize, usize) {
-    // The scans of a page return about twice its entries.
-    let entry_count = 2 * listing.max_keys.unwrap_or(MAX_PAGE_ENTRIES) as usize;
-    let owned_bytes = listing.prefix.len()
-        + listing.start_after.len()
-        + listing.continuation_token.as_ref().map_or(0, String::len);
-    (&listing.bucket, owned_bytes, STRIPE_CALL_BYTES + entry_count * MAX_KEY_BYTES + content_bytes)
 }
 
 #[cfg(test)]
@@ -352,6 +314,7 @@ mod tests {
     #[tokio::test]
     async fn admit_other_buckets_while_one_has_exhausted_its_share() {
         const MAX_BUCKET_BYTES: usize = 64 << 20;
+        const CONTENT_PAGE_BYTES: usize = 10 << 20;
         let memory = CallMemory::new(MAX_BUCKET_BYTES);
         let reserve_page = async |bucket: &str| {
             let call =

@@ -12,6 +12,7 @@ mod connection;
 mod dashboard;
 mod failure;
 mod grpc;
+mod operations;
 mod origin;
 mod request;
 mod response;

@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use zonemeta_protocol::{
     BucketSummary, ClusterStatus, Error, ErrorCode, GarbagePage, HexBytes, Imported, Location, ObjectContent,
-    ObjectVersion, Outcome, Output, Page, PartPage, PlacementStatus, Relocated, Reply, RequestId, ShardId,
+    ObjectVersion, Outcome, Output, Page, PartPage, PlacementStatus, Reply, RequestId, Revised, ShardId,
     ShardVerification, Timestamp, UploadPage, UploadWritten, Written,
 };
 
@@ -45,7 +45,7 @@ pub enum SuccessBody {
     Placement(Box<PlacementStatus>),
     Reply(Box<Reply>),
     Bucket(BucketSummary),
-    Relocated(Relocated),
+    Revised(Revised),
     Imported(Imported),
     UploadWritten(UploadWritten),
     Versions {
@@ -132,7 +132,7 @@ impl SuccessBody {
             }),
             Output::Page(page) => SuccessBody::Page(page),
             Output::Bucket(bucket) => SuccessBody::Bucket(bucket),
-            Output::Relocated(relocated) => SuccessBody::Relocated(relocated),
+            Output::Relocated(relocated) => SuccessBody::Revised(relocated),
             Output::Imported(imported) => SuccessBody::Imported(imported),
             Output::UploadWritten(written) => SuccessBody::UploadWritten(written),
             Output::Versions(page) => SuccessBody::Versions {

@@ -1,6 +1,7 @@
-//! The authorization table: the access that each operation and request needs, which also tells whether it is a read.
+//! The authorization table: the access that each request needs, which also tells whether it is a read. Operations and
+//! mutations have theirs in their own tables.
 
-use crate::{ControlRequest, Mutation, Operation, PlacementRequest, RequestBody, ShardRequest};
+use crate::{ControlRequest, Operation, PlacementRequest, RequestBody, ShardRequest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -21,39 +22,6 @@ impl Access {
 }
 
 impl Operation {
-    pub fn get_access(&self) -> Access {
-        match self {
-            Operation::ListBuckets
-            | Operation::GetObject { .. }
-            | Operation::ListObjects(_)
-            | Operation::GetBucket { .. }
-            | Operation::GetVersion { .. }
-            | Operation::ListVersions(_)
-            | Operation::ListUploads(_)
-            | Operation::ListParts(_)
-            | Operation::ListGarbage(_)
-            | Operation::LocateKey { .. }
-            | Operation::Ping
-            | Operation::GetStatus => Access::Read,
-            // An outcome lookup fences the request ID, so it can abort another client's write.
-            Operation::GetOutcome { .. }
-            | Operation::PutObject(_)
-            | Operation::DeleteObject(_)
-            | Operation::AcknowledgeGarbage { .. } => Access::Write,
-            Operation::CreateBucket { .. }
-            | Operation::DeleteBucket { .. }
-            | Operation::PurgeBucket { .. }
-            | Operation::SplitShard { .. }
-            | Operation::VerifyShard { .. }
-            | Operation::ResumeBucketDeletion { .. } => Access::Administer,
-            Operation::Write { mutation, .. } | Operation::WriteToBucket { mutation, .. } => {
-                mutation.get_access()
-            }
-            Operation::CallNode { body, .. } => body.get_access(),
-            Operation::CallShard { request, .. } => request.get_access(),
-        }
-    }
-
     /// Whether the operation changes nothing, so that its result may be discarded.
     pub fn is_read(&self) -> bool {
         self.get_access().is_read()
@@ -95,7 +63,7 @@ impl RequestBody {
 
 impl ShardRequest {
     #[inline]
-    fn get_access(&self) -> Access {
+    pub(crate) fn get_access(&self) -> Access {
         match self {
             ShardRequest::Get { .. } | ShardRequest::Scan(_) | ShardRequest::Query { .. } => Access::Read,
             ShardRequest::GetOutcome { .. } | ShardRequest::AcknowledgeGarbage { .. } => Access::Write,
@@ -142,13 +110,5 @@ impl ControlRequest {
                 PlacementRequest::Report(_) | PlacementRequest::ReportArbiters { .. } => Access::Coordinate,
             },
         }
-    }
-}
-
-impl Mutation {
-    #[inline]
-    fn get_access(&self) -> Access {
-        // An import chooses its version, and raises a counter that other buckets share.
-        if matches!(self, Mutation::Import(_)) { Access::Administer } else { Access::Write }
     }
 }

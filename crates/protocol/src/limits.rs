@@ -26,6 +26,8 @@ pub const MIN_RESTORED_VERSION_FLOOR: u64 = 1 << 45;
 /// shard's recovery, and below that of a controller's recovery, which can lose the bucket's successor.
 pub const IMPORTED_LOCATIONS_VERSION: u64 = MAX_IMPORTED_COUNTER + (1 << 40);
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// A frame's limit, less room for a request's header and a position. A receiver closes the connection on a larger frame.
+pub const MAX_REQUEST_CONTENT_BYTES: usize = MAX_REQUEST_BYTES - (4 << 10);
 pub const DEFAULT_STRIPE_COUNT: u16 = 16;
 pub const MAX_STRIPE_COUNT: u16 = 1024;
 pub const MAX_STRIPE_DEPTH: u8 = 16;
@@ -50,6 +52,11 @@ pub fn validate_range<T: PartialOrd + std::fmt::Display>(
         )));
     }
     Ok(())
+}
+
+/// Fails if `value` is above [`MAX_INTEGER`].
+pub fn validate_integer(parameter: &str, value: u64) -> Result<(), Error> {
+    validate_range(parameter, value, 0, MAX_INTEGER)
 }
 
 /// Existing buckets with such a name stay usable.

@@ -4,19 +4,29 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{deserialize_metadata, deserialize_truncated};
-use crate::limits::{
-    IMPORTED_LOCATIONS_VERSION, MAX_INTEGER, MAX_LOCATION_COUNT, MAX_PART_COUNT, MIN_RESTORED_VERSION_FLOOR,
-    validate_range,
-};
-use crate::record::{
-    estimate_location_bytes, estimate_metadata_bytes, validate_checksum, validate_locations,
-    validate_metadata,
-};
-use crate::{Error, HexBytes, Location, ObjectContent, Record};
+use crate::codec::deserialize_metadata;
+use crate::limits::{MAX_INTEGER, MAX_LOCATION_COUNT, validate_integer};
+use crate::record::{estimate_location_bytes, estimate_metadata_bytes, validate_metadata};
+use crate::{Access, Error, ErrorCode, ImportedVersion, ObjectContent, Part, Relocation, UploadCompletion};
 
-/// The latest time that RFC 3339 text can be converted to and from, in the year 9999.
-const MAX_TIMESTAMP_MS: u64 = 253_402_207_200_000;
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    #[default]
+    None,
+    IfAbsent,
+    /// Fails for an absent key.
+    IfVersion(u64),
+}
+
+impl Condition {
+    pub(crate) fn validate(self) -> Result<(), Error> {
+        if let Condition::IfVersion(version) = self {
+            validate_integer("if_version", version)
+        } else {
+            Ok(())
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mutation {
@@ -45,54 +55,63 @@ pub enum Mutation {
     },
 }
 
-/// Replaces the locations of a record, and keeps its version and modification time.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Relocation {
-    /// Defaults to the current version.
-    pub version: Option<u64>,
-    pub if_revision: u64,
-    #[serde(deserialize_with = "deserialize_truncated::<MAX_LOCATION_COUNT, _, _>")]
-    pub locations: Vec<Location>,
+/// The variant of [`crate::Output`] that a committed write returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteOutputKind {
+    Written,
+    Revised,
+    Imported,
+    UploadWritten,
 }
 
-/// A version to restore with its version, revision and modification time.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ImportedVersion {
-    /// The content of a delete marker is empty.
-    pub record: Record,
-    pub is_delete_marker: bool,
-    /// The caller states that the locations hold their bytes, even if this version was deleted. It must stay the
-    /// last field, because the request digest omits it.
-    pub restore_deleted: bool,
+/// Defines one method of [`Mutation`] for each column.
+macro_rules! define_mutation_table {
+    ($($variant:ident $fields:tt => $name:literal, $access:ident, $output:ident, $size:expr, $validation:expr;)*) => {
+        #[allow(unused_variables, reason = "each column uses some of a row's fields")]
+        impl Mutation {
+            pub fn get_name(&self) -> &'static str {
+                match self { $(Self::$variant $fields => $name,)* }
+            }
+
+            #[inline]
+            pub(crate) fn get_access(&self) -> Access {
+                match self { $(Self::$variant $fields => Access::$access,)* }
+            }
+
+            #[inline]
+            pub fn get_output_kind(&self) -> WriteOutputKind {
+                match self { $(Self::$variant $fields => WriteOutputKind::$output,)* }
+            }
+
+            /// Estimates the memory that the mutation owns.
+            pub fn estimate_size_bytes(&self) -> usize {
+                match self { $(Self::$variant $fields => $size,)* }
+            }
+
+            pub fn validate(&self) -> Result<(), Error> {
+                match self { $(Self::$variant $fields => $validation,)* }
+            }
+        }
+    };
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Part {
-    /// From 1 to [`MAX_PART_COUNT`].
-    pub part_number: u32,
-    pub size: u64,
-    pub checksum: HexBytes,
-    #[serde(deserialize_with = "deserialize_truncated::<MAX_LOCATION_COUNT, _, _>")]
-    pub locations: Vec<Location>,
-}
-
-/// Selects the stored part with this number, provided that it has this checksum.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PartReference {
-    pub part_number: u32,
-    pub checksum: HexBytes,
-}
-
-/// Publishes the concatenation of `parts` as the key's record.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UploadCompletion {
-    pub upload_id: u64,
-    /// At least one, in ascending order of part number.
-    #[serde(deserialize_with = "deserialize_truncated::<{ MAX_PART_COUNT as usize }, _, _>")]
-    pub parts: Vec<PartReference>,
-    /// Of the whole object.
-    pub checksum: HexBytes,
+// The columns are the name of the operation, the access, the output, the size in bytes and the validation.
+define_mutation_table! {
+    Put(content) => "put_object", Write, Written, content.estimate_size_bytes(), content.validate();
+    Delete {} => "delete_object", Write, Written, 0, Ok(());
+    DeleteVersion { version } => "delete_object", Write, Written, 0, validate_integer("version", *version);
+    Relocate(relocation) => "relocate_object", Write, Revised,
+        estimate_location_bytes(&relocation.locations), relocation.validate();
+    // An import chooses its version, and raises a counter that other buckets share.
+    Import(import) => "import_object", Administer, Imported,
+        import.record.content.estimate_size_bytes(), import.validate();
+    CreateUpload { metadata } => "create_upload", Write, UploadWritten,
+        estimate_metadata_bytes(metadata), validate_metadata(metadata);
+    PutPart { upload_id, part } => "put_part", Write, UploadWritten, estimate_location_bytes(&part.locations),
+        validate_integer("upload_id", *upload_id).and_then(|()| part.validate());
+    CompleteUpload(completion) => "complete_upload", Write, Written,
+        size_of_val(&completion.parts[..]), completion.validate();
+    AbortUpload { upload_id } => "abort_upload", Write, UploadWritten, 0, validate_integer("upload_id", *upload_id);
 }
 
 /// Why the state of a key prevented a write whose condition held.
@@ -117,84 +136,40 @@ pub enum WriteFailure {
     MayBeCollected,
 }
 
-impl Mutation {
-    pub fn validate(&self) -> Result<(), Error> {
-        match self {
-            Mutation::Put(content) => content.validate(),
-            Mutation::Delete => Ok(()),
-            Mutation::DeleteVersion { version } => validate_range("version", *version, 0, MAX_INTEGER),
-            Mutation::Relocate(relocation) => {
-                validate_range("version", relocation.version.unwrap_or(0), 0, MAX_INTEGER)?;
-                validate_range("if_revision", relocation.if_revision, 0, MAX_INTEGER)?;
-                validate_locations(&relocation.locations)
+impl WriteFailure {
+    /// `upload_id` is the one that the write names, if any.
+    pub fn build_error(self, key: &str, upload_id: u64) -> Error {
+        let (code, message) = match self {
+            WriteFailure::NoSuchUpload => (
+                ErrorCode::NoSuchUpload,
+                format!("upload_id is {upload_id}, but key {key:?} has no such open upload"),
+            ),
+            WriteFailure::NotImported => {
+                (ErrorCode::PreconditionFailed, format!("key {key:?} has this version or a newer write"))
             }
-            Mutation::Import(import) => import.validate(),
-            Mutation::CreateUpload { metadata } => validate_metadata(metadata),
-            Mutation::PutPart { upload_id, part } => {
-                validate_range("upload_id", *upload_id, 0, MAX_INTEGER)?;
-                validate_range("part_number", part.part_number, 1, MAX_PART_COUNT)?;
-                validate_range("size", part.size, 0, MAX_INTEGER)?;
-                validate_checksum(&part.checksum)?;
-                validate_locations(&part.locations)
-            }
-            Mutation::CompleteUpload(completion) => completion.validate(),
-            Mutation::AbortUpload { upload_id } => validate_range("upload_id", *upload_id, 0, MAX_INTEGER),
-        }
-    }
-
-    /// Estimates the memory that the mutation owns.
-    pub fn estimate_size_bytes(&self) -> usize {
-        match self {
-            Mutation::Put(content) => content.estimate_size_bytes(),
-            Mutation::Import(import) => import.record.content.estimate_size_bytes(),
-            Mutation::Relocate(relocation) => estimate_location_bytes(&relocation.locations),
-            Mutation::CreateUpload { metadata } => estimate_metadata_bytes(metadata),
-            Mutation::PutPart { part, .. } => estimate_location_bytes(&part.locations),
-            Mutation::CompleteUpload(completion) => size_of_val(&completion.parts[..]),
-            Mutation::Delete | Mutation::DeleteVersion { .. } | Mutation::AbortUpload { .. } => 0,
-        }
-    }
-}
-
-impl ImportedVersion {
-    /// Whether a deleted bucket with versions up to `max_version` can have held this version or its bytes. The source of
-    /// that bucket's imports can retain their bytes in any later version, and so can a cluster restored from it.
-    pub fn may_overlap_deleted_bucket(&self, max_version: u64) -> bool {
-        let Record { version, content, .. } = &self.record;
-        let may_share_bytes = max_version >= IMPORTED_LOCATIONS_VERSION
-            || (max_version > 0 && *version >= MIN_RESTORED_VERSION_FLOOR);
-        *version <= max_version || (may_share_bytes && !content.locations.is_empty())
-    }
-
-    fn validate(&self) -> Result<(), Error> {
-        let Record { version, revision, modified_at, content } = &self.record;
-        validate_range("version", *version, 1, MAX_INTEGER)?;
-        validate_range("revision", *revision, *version, MAX_INTEGER)?;
-        validate_range("modified_at in Unix milliseconds", modified_at.0, 0, MAX_TIMESTAMP_MS)?;
-        if self.is_delete_marker && *content != ObjectContent::default() {
-            return Err(Error::invalid_argument(
-                "is_delete_marker is true; expected no size, checksum, locations or metadata",
-            ));
-        }
-        content.validate()
-    }
-}
-
-impl UploadCompletion {
-    fn validate(&self) -> Result<(), Error> {
-        validate_range("upload_id", self.upload_id, 0, MAX_INTEGER)?;
-        validate_range("parts count", self.parts.len(), 1, MAX_PART_COUNT as usize)?;
-        let mut previous_number = 0;
-        for (index, part) in self.parts.iter().enumerate() {
-            if part.part_number <= previous_number || part.part_number > MAX_PART_COUNT {
-                return Err(Error::invalid_argument(format!(
-                    "parts[{index}].part_number is {}; expected ascending numbers from 1 to {MAX_PART_COUNT}",
-                    part.part_number
-                )));
-            }
-            validate_checksum(&part.checksum)?;
-            previous_number = part.part_number;
-        }
-        validate_checksum(&self.checksum)
+            WriteFailure::InvalidPart { part_number } => (
+                ErrorCode::InvalidPart,
+                format!("part_number is {part_number}, but that part is absent or has another checksum"),
+            ),
+            WriteFailure::TooManyLocations { location_count } => (
+                ErrorCode::InvalidPart,
+                format!(
+                    "the upload would have {location_count} locations; expected at most {MAX_LOCATION_COUNT}"
+                ),
+            ),
+            WriteFailure::TooLarge { size } => (
+                ErrorCode::InvalidPart,
+                format!("the upload would have size {size}; expected at most {MAX_INTEGER}"),
+            ),
+            WriteFailure::MayBeCollected => (
+                ErrorCode::PreconditionFailed,
+                format!(
+                    "this version of key {key:?} may have been deleted and its bytes collected; set restore_deleted \
+                     if its locations hold their bytes. Release 0.2.0 recorded no deletes, so every import needs \
+                     that, except into a bucket that is created after `zonemeta admin upgrade`"
+                ),
+            ),
+        };
+        Error::new(code, message)
     }
 }

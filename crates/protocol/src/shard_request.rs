@@ -6,22 +6,14 @@ use serde::{Deserialize, Serialize};
 use crate::codec::deserialize_truncated;
 use crate::limits::MAX_FILTERED_LOCATION_COUNT;
 use crate::{
-    BucketLayout, BucketSignature, BucketState, ControlRequest, ListEntry, Location, Mutation, Position,
-    PositionRange, Reconfiguration, RequestFences, ScanKind, Uuid, WriteFailure, estimate_location_bytes,
+    BucketLayout, BucketSignature, BucketState, Condition, ControlRequest, ListEntry, Location, Mutation,
+    Position, PositionRange, Reconfiguration, RequestFences, ScanKind, Uuid, WriteFailure,
+    estimate_location_bytes,
 };
 
 /// No deletion has this attempt. A request to fence it changes nothing, and only checks whether the bucket is empty.
 /// A request to open it extends the retention of the bucket's tombstones, as an import does. 0.2.0 ignores both.
 pub const PROBE_ATTEMPT: u64 = 0;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Condition {
-    #[default]
-    None,
-    IfAbsent,
-    /// Fails for an absent key.
-    IfVersion(u64),
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteRequest {

@@ -8,7 +8,7 @@ mod output;
 pub(crate) mod repetition;
 pub(crate) mod token;
 
-use zonemeta_protocol::limits::{MAX_KEY_BYTES, MAX_PAGE_ENTRIES, MAX_SCAN_CONTENT_BYTES, validate_range};
+use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, MAX_SCAN_CONTENT_BYTES};
 use zonemeta_protocol::{
     BucketLayout, Error, KeySuffix, ListEntry, ListObjects, Position, PositionRange, ScanKind, ScanRequest,
     ScanResponse, encode_key,
@@ -24,11 +24,7 @@ const MAX_EXPECTED_SHARE: usize = 96;
 /// share the same amount.
 pub(crate) const MAX_PAGE_CONTENT_BYTES: usize = 4 << 20;
 
-pub(crate) fn validate_listing(request: &ListObjects) -> Result<(), Error> {
-    validate_range("prefix length in bytes", request.prefix.len(), 0, MAX_KEY_BYTES)?;
-    validate_range("delimiter length in bytes", request.delimiter.len(), 0, MAX_KEY_BYTES)?;
-    validate_range("start_after length in bytes", request.start_after.len(), 0, MAX_KEY_BYTES)?;
-    validate_range("max_keys", request.max_keys.unwrap_or(0), 0, MAX_PAGE_ENTRIES)?;
+pub(crate) fn validate_listing_token(request: &ListObjects) -> Result<(), Error> {
     request.continuation_token.as_deref().map(token::decode_token).transpose().map(drop)
 }
 
@@ -74,7 +70,8 @@ impl ListingMerge {
         kind: ScanKind,
         start_after_suffix: Option<KeySuffix>,
     ) -> Result<ListingMerge, Error> {
-        validate_listing(request)?;
+        request.validate()?;
+        validate_listing_token(request)?;
         let max_keys = request.max_keys.unwrap_or(MAX_PAGE_ENTRIES) as usize;
         let end = build_prefix_end(&request.prefix);
         let start = if max_keys == 0 { end.clone() } else { build_start(request, start_after_suffix)? };

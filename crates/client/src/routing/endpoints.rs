@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use zonemeta_protocol::{ErrorCode, MonotonicTime, Operation, Reply, RequestBody};
+use zonemeta_protocol::{ErrorCode, MonotonicTime, Operation, ProxyRouting, Reply, RequestBody};
 
 use super::call::CallRequest;
 use super::copies::RequestCopy;
@@ -221,11 +221,7 @@ impl Router {
 /// operator's command, and a bucket's creation or deletion would have an unknown outcome.
 fn needs_connection(request: &CallRequest) -> bool {
     matches!(request, CallRequest::Forwarded(0, RequestBody::Execute(encoded)) if matches!(
-        encoded.decode_operation(),
-        Ok(Operation::GetStatus
-            | Operation::CallNode { .. }
-            | Operation::CallShard { .. }
-            | Operation::CreateBucket { .. }
-            | Operation::DeleteBucket { .. })
+        encoded.decode_operation().as_ref().map(Operation::get_proxy_routing),
+        Ok(ProxyRouting::Command | ProxyRouting::Unrepeatable)
     ))
 }

@@ -5,8 +5,8 @@ use std::hash::BuildHasher;
 use rand::RngExt;
 use rustc_hash::FxBuildHasher;
 use zonemeta_protocol::{
-    ControlRequest, EncodedOperation, Error, ErrorCode, Operation, Output, PlacementRequest, Reply,
-    RequestBody, RequestId, ShardRequest, build_uuid,
+    ControlRequest, EncodedOperation, Error, ErrorCode, Operation, Output, PlacementRequest, ProxyRouting,
+    Reply, RequestBody, RequestId, ShardRequest, Target, build_uuid,
 };
 
 use super::context::Context;
@@ -32,13 +32,12 @@ pub(super) fn forward_operation(operation: &mut Operation, context: &mut Context
     Ok(None)
 }
 
-/// Returns 0 for an operation that is neither a get nor a write to an object.
-fn hash_key(operation: &mut Operation) -> u32 {
-    let names = match operation {
-        Operation::GetObject { bucket, key } => Some((bucket.as_str(), key.as_str())),
-        operation => find_write_target(operation).map(|(bucket, key, _)| (bucket, key)),
-    };
-    names.map_or(0, |names| FxBuildHasher.hash_one(names) as u32)
+/// Returns 0 for an operation that is not routed by its key.
+fn hash_key(operation: &Operation) -> u32 {
+    match (operation.get_proxy_routing(), operation.get_target()) {
+        (ProxyRouting::ByKey, Target::Key(bucket, key, _)) => FxBuildHasher.hash_one((bucket, key)) as u32,
+        _ => 0,
+    }
 }
 
 /// Returns the bucket, the key and the request ID of a write to an object.
@@ -83,27 +82,25 @@ fn convert_result(operation: &mut Operation, result: CallResult) -> Result<Outpu
     Err(build_outcome_unknown(&cause, find_write_target(operation).and_then(|(.., id)| id.take())))
 }
 
-/// A proxy rejects an operation as invalid only if it cannot decode it. It reports other errors in `Reply::Executed`.
+/// A proxy reports an operation's own errors in `Reply::Executed`, so `failure` concerns the proxy, such as its release.
 fn convert_failure(operation: &Operation, failure: Failure) -> Error {
-    match (operation, failure.into_error()) {
-        (Operation::WriteToBucket { .. }, Error { code: ErrorCode::InvalidArgument, message, .. }) => {
-            Error::invalid_argument(format!(
-                "the proxy rejected the operation ({message}); upgrade it from 0.2.0, or use the endpoints of nodes"
-            ))
-        }
-        (_, error) => error,
+    match failure.into_error() {
+        Error { code: ErrorCode::InvalidArgument, message, .. } => Error::invalid_argument(format!(
+            "cannot send {} through a proxy: {message}",
+            operation.get_name()
+        )),
+        error => error,
     }
 }
 
 /// These have no request ID, so another copy could take effect again after a success, and after its reversal.
 fn may_undo_later_change(operation: &Operation) -> bool {
     match operation {
-        Operation::CreateBucket { .. } | Operation::DeleteBucket { .. } => true,
         Operation::CallNode { body, .. } => matches!(**body, RequestBody::WaiveNode { .. }),
         Operation::CallShard { request, .. } => matches!(&**request,
             ShardRequest::Control(ControlRequest::Placement(request))
                 if matches!(**request, PlacementRequest::ChangeCluster(_))),
-        _ => false,
+        _ => operation.get_proxy_routing() == ProxyRouting::Unrepeatable,
     }
 }
 

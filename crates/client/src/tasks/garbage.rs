@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use zonemeta_protocol::limits::{
-    MAX_FILTERED_LOCATION_COUNT, MAX_PAGE_ENTRIES, validate_bucket_name, validate_key, validate_range,
+    MAX_FILTERED_LOCATION_COUNT, MAX_PAGE_ENTRIES, MAX_REQUEST_CONTENT_BYTES, validate_key,
 };
 use zonemeta_protocol::{
     BucketId, BucketLayout, CatalogEntry, Error, ErrorCode, GarbageEntry, GarbagePage, KeyQuery, ListEntry,
@@ -24,7 +24,6 @@ use crate::keys::Source;
 use crate::listing::token::{decode_checked, describe_invalid_token, encode_checked, encode_token};
 use crate::listing::{ListingMerge, MAX_PAGE_CONTENT_BYTES};
 use crate::routing::call::{CallRequest, Failure};
-use crate::validation::MAX_REQUEST_CONTENT_BYTES;
 
 /// Shortens the pages of a name with many deleted buckets.
 const MAX_FILTER_CALL_COUNT: u32 = 4000;
@@ -77,9 +76,7 @@ fn decode_garbage_id(bucket: &str, garbage_id: &str) -> Option<ShardRequest> {
     Some(ShardRequest::AcknowledgeGarbage { position, uuid: Uuid::from_bytes(*uuid) })
 }
 
-pub(crate) fn validate_garbage_listing(request: &ListGarbage) -> Result<(), Error> {
-    validate_bucket_name(&request.bucket)?;
-    validate_range("max_entries", request.max_entries.unwrap_or(1), 1, MAX_PAGE_ENTRIES)?;
+pub(crate) fn validate_garbage_token(request: &ListGarbage) -> Result<(), Error> {
     Cursor::decode(request.continuation_token.as_deref()).map(drop)
 }
 

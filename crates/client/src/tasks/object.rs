@@ -3,7 +3,8 @@
 use rand::RngExt;
 use zonemeta_protocol::{
     BucketInfo, Condition, ControlRequest, Error, ErrorCode, KeyQuery, Mutation, Outcome, Output, Record,
-    Reply, RequestId, ShardRequest, Uuid, WriteOutcome, WriteRequest, build_uuid, get_uuid_time_ms,
+    Reply, RequestId, ShardRequest, Uuid, WriteFailure, WriteOutcome, WriteRequest, build_uuid,
+    get_uuid_time_ms,
 };
 
 use super::context::Context;
@@ -11,7 +12,7 @@ use super::event::{Event, Step};
 use super::outcome_search::{FIRST_SEARCH_TAG, OutcomeSearch};
 use super::replies::expect_entry;
 use super::resolver::{BucketResolver, History};
-use super::write_result::{build_no_such_upload, convert_outcome};
+use super::write_result::convert_outcome;
 use crate::effects::CoreContext;
 use crate::errors::{build_no_such_bucket, build_no_such_key, build_outcome_unknown, build_protocol_error};
 use crate::keys::Source;
@@ -201,9 +202,9 @@ impl ObjectTask {
                 ErrorCode::NoSuchKey,
                 format!("version {version} of key {:?} does not exist or is a delete marker", self.key),
             )),
-            (Action::Query(KeyQuery::Parts { upload_id, .. }), Ok(Reply::Parts(page))) => {
-                page.map(Output::Parts).ok_or_else(|| build_no_such_upload(&self.key, *upload_id))
-            }
+            (Action::Query(KeyQuery::Parts { upload_id, .. }), Ok(Reply::Parts(page))) => page
+                .map(Output::Parts)
+                .ok_or_else(|| WriteFailure::NoSuchUpload.build_error(&self.key, *upload_id)),
             (Action::GetOutcome, Ok(Reply::Outcome(outcome))) => Ok(Output::Outcome(match outcome {
                 WriteOutcome::Committed { version, revision } => Outcome::Committed { version, revision },
                 WriteOutcome::PreconditionFailed | WriteOutcome::Aborted | WriteOutcome::Failed(_) => {

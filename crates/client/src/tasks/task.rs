@@ -3,8 +3,8 @@
 use rand::RngExt;
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
-    DeleteObject, KeyQuery, KeySuffix, ListParts, ListUploads, ListVersions, Mutation, Operation, PutObject,
-    ScanKind, WriteTarget,
+    DeleteObject, KeyQuery, KeySuffix, ListParts, ListUploads, ListVersions, Mutation, Operation,
+    ProxyRouting, PutObject, ScanKind, WriteTarget,
 };
 
 use super::bucket_summary::BucketSummaryTask;
@@ -150,9 +150,8 @@ impl Task {
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
         match self {
-            // The whole list can exceed the size limit of a response, so a proxy is asked for each page.
             Task::Forward(operation)
-                if context.router.is_proxied() && !matches!(**operation, Operation::ListBuckets) =>
+                if context.router.is_proxied() && operation.get_proxy_routing() != ProxyRouting::Paged =>
             {
                 forward_operation(operation, context, event)
             }

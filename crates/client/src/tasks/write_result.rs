@@ -1,9 +1,8 @@
 //! Converts the recorded outcome of a write into its result.
 
-use zonemeta_protocol::limits::{MAX_INTEGER, MAX_LOCATION_COUNT};
 use zonemeta_protocol::{
-    Condition, Error, ErrorCode, Imported, Mutation, Output, Relocated, RequestId, UploadWritten,
-    WriteFailure, WriteOutcome, Written,
+    Condition, Error, ErrorCode, Imported, Mutation, Output, RequestId, Revised, UploadWritten, WriteFailure,
+    WriteOutcome, WriteOutputKind, Written,
 };
 
 pub(super) fn convert_outcome(
@@ -20,14 +19,6 @@ pub(super) fn convert_outcome(
         WriteOutcome::Failed(WriteFailure::NotImported) => {
             return Ok(Output::Imported(Imported { is_imported: false, request_id }));
         }
-        WriteOutcome::Failed(WriteFailure::MayBeCollected) => (
-            ErrorCode::PreconditionFailed,
-            format!(
-                "this version of key {key:?} may have been deleted and its bytes collected; set restore_deleted \
-                 if its locations hold their bytes. Release 0.2.0 recorded no deletes, so every import needs \
-                 that, except into a bucket that is created after `zonemeta admin upgrade`"
-            ),
-        ),
         WriteOutcome::PreconditionFailed => {
             (ErrorCode::PreconditionFailed, describe_failed_condition(condition, mutation, key))
         }
@@ -38,32 +29,9 @@ pub(super) fn convert_outcome(
         WriteOutcome::Expired => {
             (ErrorCode::RequestExpired, format!("request {uuid} is older than the outcome retention period"))
         }
-        WriteOutcome::Failed(WriteFailure::NoSuchUpload) => {
-            return Err(build_no_such_upload(key, get_upload_id(mutation)));
-        }
-        WriteOutcome::Failed(WriteFailure::InvalidPart { part_number }) => (
-            ErrorCode::InvalidPart,
-            format!("part_number is {part_number}, but that part is absent or has another checksum"),
-        ),
-        WriteOutcome::Failed(WriteFailure::TooManyLocations { location_count }) => (
-            ErrorCode::InvalidPart,
-            format!(
-                "the upload would have {location_count} locations; expected at most {MAX_LOCATION_COUNT}"
-            ),
-        ),
-        WriteOutcome::Failed(WriteFailure::TooLarge { size }) => (
-            ErrorCode::InvalidPart,
-            format!("the upload would have size {size}; expected at most {MAX_INTEGER}"),
-        ),
+        WriteOutcome::Failed(failure) => return Err(failure.build_error(key, get_upload_id(mutation))),
     };
     Err(Error::new(code, message))
-}
-
-pub(super) fn build_no_such_upload(key: &str, upload_id: u64) -> Error {
-    Error::new(
-        ErrorCode::NoSuchUpload,
-        format!("upload_id is {upload_id}, but key {key:?} has no such open upload"),
-    )
 }
 
 fn get_upload_id(mutation: &Mutation) -> u64 {
@@ -75,14 +43,11 @@ fn get_upload_id(mutation: &Mutation) -> u64 {
 }
 
 fn build_output(mutation: &Mutation, version: u64, revision: u64, request_id: RequestId) -> Output {
-    match mutation {
-        Mutation::Put(_)
-        | Mutation::Delete
-        | Mutation::DeleteVersion { .. }
-        | Mutation::CompleteUpload(_) => Output::Written(Written { version, request_id }),
-        Mutation::Relocate(_) => Output::Relocated(Relocated { version, revision, request_id }),
-        Mutation::Import(_) => Output::Imported(Imported { is_imported: true, request_id }),
-        Mutation::CreateUpload { .. } | Mutation::PutPart { .. } | Mutation::AbortUpload { .. } => {
+    match mutation.get_output_kind() {
+        WriteOutputKind::Written => Output::Written(Written { version, request_id }),
+        WriteOutputKind::Revised => Output::Relocated(Revised { version, revision, request_id }),
+        WriteOutputKind::Imported => Output::Imported(Imported { is_imported: true, request_id }),
+        WriteOutputKind::UploadWritten => {
             Output::UploadWritten(UploadWritten { upload_id: version, request_id })
         }
     }

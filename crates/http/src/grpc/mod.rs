@@ -15,11 +15,10 @@ use std::time::Duration;
 use axum::Router;
 use tonic_health::ServingStatus;
 
-pub(crate) use self::convert::{Convert, convert_fields};
+pub(crate) use self::convert::{Convert, convert_fields, convert_values};
 pub use self::unary::{MetadataService, ResponseFuture};
-use self::unary::{Method, decode_call, encode_message};
-use crate::SuccessBody;
-use crate::request::{self, objects, uploads};
+pub(crate) use self::unary::{Method, decode_call, encode_message};
+use crate::operations::iter_endpoints;
 
 const SERVICE_NAME: &str = "zonemeta.v1.Metadata";
 const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
@@ -64,53 +63,8 @@ pub(crate) fn build_router(is_ready: impl Fn() -> bool + Send + 'static) -> Rout
         )
 }
 
-/// Each method names its JSON request, whose message has the same name, and the body that it returns.
-macro_rules! define_methods {
-    ($($method:ident($module:ident::$request:ident) -> $response:ident: $body:pat => $value:expr;)*) => {
-        fn find_method(name: &str) -> Option<Method> {
-            match name {
-                $(stringify!($method) => Some(Method {
-                    decode_request: decode_call::<proto::$request, $module::$request>,
-                    encode_response: |body| match body {
-                        $body => $value.convert().map(encode_message::<proto::$response>),
-                        body => unreachable!("{} returned {body:?}", stringify!($method)),
-                    },
-                }),)*
-                _ => None,
-            }
-        }
-    };
-}
-
-define_methods! {
-    CreateBucket(request::CreateBucketRequest) -> Empty: SuccessBody::Empty {} => ();
-    GetBucket(request::GetBucketRequest) -> Bucket: SuccessBody::Bucket(bucket) => bucket;
-    DeleteBucket(request::DeleteBucketRequest) -> Empty: SuccessBody::Empty {} => ();
-    ListBuckets(request::ListBucketsRequest) -> BucketList: SuccessBody::Buckets { buckets } => buckets;
-    PutObject(objects::PutObjectRequest) -> Written: SuccessBody::Written(written) => written;
-    GetObject(objects::GetObjectRequest) -> Record: SuccessBody::Record(record) => record;
-    DeleteObject(objects::DeleteObjectRequest) -> Written: SuccessBody::Written(written) => written;
-    ListObjects(objects::ListObjectsRequest) -> ObjectPage: SuccessBody::Page(page) => page;
-    ListVersions(objects::ListVersionsRequest) -> VersionPage:
-        SuccessBody::Versions { versions, common_prefixes, next_continuation_token } =>
-            (versions, common_prefixes, next_continuation_token);
-    RelocateObject(objects::RelocateObjectRequest) -> Relocated: SuccessBody::Relocated(relocated) => relocated;
-    ImportObject(objects::ImportObjectRequest) -> Imported: SuccessBody::Imported(imported) => imported;
-    GetOutcome(request::GetOutcomeRequest) -> Outcome: SuccessBody::Outcome(outcome) => outcome;
-    BatchGetObjects(objects::BatchGetRequest) -> BatchResults: SuccessBody::Batch { results } => results;
-    BatchPutObjects(objects::BatchPutRequest) -> BatchResults: SuccessBody::Batch { results } => results;
-    BatchDeleteObjects(objects::BatchDeleteRequest) -> BatchResults: SuccessBody::Batch { results } => results;
-    CreateUpload(uploads::CreateUploadRequest) -> UploadWritten: SuccessBody::UploadWritten(written) => written;
-    PutPart(uploads::PutPartRequest) -> UploadWritten: SuccessBody::UploadWritten(written) => written;
-    CompleteUpload(uploads::CompleteUploadRequest) -> Written: SuccessBody::Written(written) => written;
-    AbortUpload(uploads::AbortUploadRequest) -> UploadWritten: SuccessBody::UploadWritten(written) => written;
-    ListUploads(uploads::ListUploadsRequest) -> UploadPage: SuccessBody::Uploads(page) => page;
-    ListParts(uploads::ListPartsRequest) -> PartPage: SuccessBody::Parts(page) => page;
-    ListGarbage(objects::ListGarbageRequest) -> GarbagePage: SuccessBody::Garbage(page) => page;
-    AcknowledgeGarbage(objects::AcknowledgeGarbageRequest) -> Empty: SuccessBody::Empty {} => ();
-    LocateKey(request::LocateKeyRequest) -> Shard: SuccessBody::Shard { shard_id } => shard_id;
-    SplitShard(request::SplitShardRequest) -> Shard: SuccessBody::Shard { shard_id } => shard_id;
-    GetStatus(request::GetStatusRequest) -> ClusterStatus: SuccessBody::Status(status) => status;
+fn find_method(name: &str) -> Option<&'static Method> {
+    iter_endpoints().filter_map(|endpoint| endpoint.method.as_ref()).find(|method| method.name == name)
 }
 
 #[cfg(test)]

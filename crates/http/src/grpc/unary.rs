@@ -29,7 +29,8 @@ use crate::{Call, Connection, SuccessBody, build_overload_error, serve_call};
 
 pub type ResponseFuture = Pin<Box<dyn Future<Output = Result<Response, Infallible>> + Send>>;
 
-pub(super) struct Method {
+pub(crate) struct Method {
+    pub name: &'static str,
     pub decode_request: fn(&[u8]) -> Result<TimedCall, Error>,
     pub encode_response: fn(SuccessBody) -> Result<Vec<u8>, Error>,
 }
@@ -69,7 +70,7 @@ impl MetadataService {
         self,
         connection: &Connection,
         request: &Request,
-    ) -> Result<(Method, bool), Response<()>> {
+    ) -> Result<(&'static Method, bool), Response<()>> {
         static OVERLOAD: LazyLock<Response<()>> =
             LazyLock::new(|| build_status(build_overload_error()).into_http());
         if !(connection.is_admitted)() {
@@ -89,7 +90,7 @@ impl MetadataService {
 
 async fn serve_method(
     connection: Arc<Connection>,
-    method: Method,
+    method: &'static Method,
     is_batch: bool,
     body: Body,
 ) -> Result<Response, Error> {
@@ -118,13 +119,13 @@ fn build_trailers() -> HeaderMap {
     HeaderMap::from_iter([(Status::GRPC_STATUS, const { HeaderValue::from_static("0") })])
 }
 
-pub(super) fn decode_call<M: Message + Default + Convert<T>, T: ApiRequest>(
+pub(crate) fn decode_call<M: Message + Default + Convert<T>, T: ApiRequest>(
     bytes: &[u8],
 ) -> Result<TimedCall, Error> {
     build_call(M::decode(bytes).map_err(|error| Error::invalid_argument(error.to_string()))?.convert()?)
 }
 
-pub(super) fn encode_message<M: Message>(message: M) -> Vec<u8> {
+pub(crate) fn encode_message<M: Message>(message: M) -> Vec<u8> {
     let size_bytes = message.encoded_len();
     let mut frame = Vec::with_capacity(FRAME_HEADER_BYTES + size_bytes);
     frame.push(0);

@@ -1,64 +1,32 @@
 //! Parses JSON request bodies into operations. The client validates names, keys and content.
 
 mod batch;
-pub(crate) mod objects;
-pub(crate) mod uploads;
 
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
-use zonemeta_protocol::limits::{MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH, MAX_VERSION_FLOOR, validate_range};
-use zonemeta_protocol::{BucketOptions, Error, Operation, PlacementRequest, RequestId};
+use zonemeta_protocol::Error;
+use zonemeta_protocol::limits::validate_range;
 
+pub(crate) use self::batch::BatchRequests;
 use crate::Call;
 use crate::failure::truncate_text;
+use crate::operations::iter_endpoints;
 
 pub const DEFAULT_TIMEOUT_MS: u64 = 5000;
 /// Bounds how long a request holds its memory.
 pub const MAX_TIMEOUT_MS: u64 = 600_000;
 
-type Parser = fn(&[u8]) -> Result<(Call, Duration), Error>;
-
-const PARSERS: &[(&str, Parser)] = &[
-    ("create_bucket", parse_body::<CreateBucketRequest>),
-    ("get_bucket", parse_body::<GetBucketRequest>),
-    ("delete_bucket", parse_body::<DeleteBucketRequest>),
-    ("list_buckets", parse_body::<ListBucketsRequest>),
-    ("put_object", parse_body::<objects::PutObjectRequest>),
-    ("get_object", parse_body::<objects::GetObjectRequest>),
-    ("delete_object", parse_body::<objects::DeleteObjectRequest>),
-    ("list_objects", parse_body::<objects::ListObjectsRequest>),
-    ("list_versions", parse_body::<objects::ListVersionsRequest>),
-    ("relocate_object", parse_body::<objects::RelocateObjectRequest>),
-    ("import_object", parse_body::<objects::ImportObjectRequest>),
-    ("list_garbage", parse_body::<objects::ListGarbageRequest>),
-    ("acknowledge_garbage", parse_body::<objects::AcknowledgeGarbageRequest>),
-    ("batch_get_objects", parse_body::<objects::BatchGetRequest>),
-    ("batch_put_objects", parse_body::<objects::BatchPutRequest>),
-    ("batch_delete_objects", parse_body::<objects::BatchDeleteRequest>),
-    ("create_upload", parse_body::<uploads::CreateUploadRequest>),
-    ("put_part", parse_body::<uploads::PutPartRequest>),
-    ("complete_upload", parse_body::<uploads::CompleteUploadRequest>),
-    ("abort_upload", parse_body::<uploads::AbortUploadRequest>),
-    ("list_uploads", parse_body::<uploads::ListUploadsRequest>),
-    ("list_parts", parse_body::<uploads::ListPartsRequest>),
-    ("get_outcome", parse_body::<GetOutcomeRequest>),
-    ("locate_key", parse_body::<LocateKeyRequest>),
-    ("split_shard", parse_body::<SplitShardRequest>),
-    ("get_status", parse_body::<GetStatusRequest>),
-    ("get_placement", parse_body::<GetPlacementRequest>),
-];
-
 /// Parses the JSON body of the operation called `name`. Returns the call and its timeout.
 pub fn parse_request(name: &str, body: &[u8]) -> Result<(Call, Duration), Error> {
-    let Some((_, parser)) = PARSERS.iter().find(|(candidate, _)| *candidate == name) else {
-        let names = PARSERS.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(", ");
+    let Some(endpoint) = iter_endpoints().find(|endpoint| endpoint.name == name) else {
+        let names = iter_endpoints().map(|endpoint| endpoint.name).collect::<Vec<_>>().join(", ");
         return Err(Error::invalid_argument(format!(
             "operation is {:?}; expected one of {names}",
             truncate_text(name)
         )));
     };
-    parser(body)
+    (endpoint.parse_json)(body)
 }
 
 pub(crate) trait ApiRequest: DeserializeOwned {
@@ -66,7 +34,7 @@ pub(crate) trait ApiRequest: DeserializeOwned {
     fn into_call(self) -> Result<Call, Error>;
 }
 
-fn parse_body<T: ApiRequest>(body: &[u8]) -> Result<(Call, Duration), Error> {
+pub(crate) fn parse_body<T: ApiRequest>(body: &[u8]) -> Result<(Call, Duration), Error> {
     build_call(decode_object::<T>(body)?)
 }
 
@@ -133,44 +101,10 @@ macro_rules! define_request {
         }
     };
 }
-use define_request;
-
-define_request! {
-    CreateBucketRequest {
-        bucket: String,
-        stripe_count: Option<u64>,
-        stripe_depth: Option<u64>,
-        versioning: Option<bool>,
-        version_floor: Option<u64>,
-    } => {
-        let stripe_count = narrow_integer("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;
-        let options = BucketOptions {
-            versioning: versioning.unwrap_or(false),
-            version_floor: narrow_integer("version_floor", version_floor, 0, MAX_VERSION_FLOOR)?.unwrap_or(0),
-            stripe_depth: narrow_integer("stripe_depth", stripe_depth, 0, MAX_STRIPE_DEPTH)?.unwrap_or(0),
-        };
-        Operation::CreateBucket { bucket, stripe_count, options }
-    }
-}
-
-define_request! { GetBucketRequest { bucket: String } => Operation::GetBucket { bucket } }
-
-define_request! { DeleteBucketRequest { bucket: String } => Operation::DeleteBucket { bucket } }
-
-define_request! { ListBucketsRequest {} => Operation::ListBuckets }
-
-define_request! { GetOutcomeRequest { request_id: RequestId } => Operation::GetOutcome { request_id } }
-
-define_request! { SplitShardRequest { bucket: String, key: String } => Operation::SplitShard { bucket, key } }
-
-define_request! { LocateKeyRequest { bucket: String, key: String } => Operation::LocateKey { bucket, key } }
-
-define_request! { json_only GetPlacementRequest {} => Operation::from(PlacementRequest::GetStatus { change: None }) }
-
-define_request! { GetStatusRequest {} => Operation::GetStatus }
+pub(crate) use define_request;
 
 /// Checks the range before the conversion, so that the error names the limit and not the integer type.
-fn narrow_integer<T: Into<u64> + TryFrom<u64>>(
+pub(crate) fn narrow_integer<T: Into<u64> + TryFrom<u64>>(
     parameter: &str,
     value: Option<u64>,
     minimum: T,
@@ -183,6 +117,8 @@ fn narrow_integer<T: Into<u64> + TryFrom<u64>>(
 
 #[cfg(test)]
 mod tests {
+    use zonemeta_protocol::Operation;
+
     use super::*;
 
     fn get_error_message(name: &str, body: &str) -> String {

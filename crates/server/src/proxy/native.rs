@@ -10,7 +10,7 @@ use zonemeta_client::{Client, ForwardedRequest, Forwarder, Options, PROXY_REFUSA
 use zonemeta_http::MAX_TIMEOUT_MS;
 use zonemeta_protocol::codec::Positional;
 use zonemeta_protocol::{
-    EncodedOperation, Operation, Output, Rejection, Reply, Request, RequestBody, Response,
+    EncodedOperation, Output, ProxyRouting, Rejection, Reply, Request, RequestBody, Response,
 };
 use zonemeta_transport::{FrameReader, FrameSender, Role, SendError, TransportError, accept_proxy_caller};
 
@@ -146,10 +146,9 @@ impl CallerConnection {
             self.has_refused_command.store(false, Ordering::Relaxed);
             return false;
         }
-        let is_command = matches!(
-            encoded.decode_operation(),
-            Ok(Operation::GetStatus | Operation::CallNode { .. } | Operation::CallShard { .. })
-        );
+        let is_command = encoded
+            .decode_operation()
+            .is_ok_and(|operation| operation.get_proxy_routing() == ProxyRouting::Command);
         !is_command
             || self.proxy.is_draining.load(Ordering::Relaxed)
             || !self.has_refused_command.swap(true, Ordering::Relaxed)

@@ -1,15 +1,28 @@
-//! The request bodies of objects, versions, batches and garbage.
+//! The operations on the record or a version of one key, and their batches.
 
 use std::collections::BTreeMap;
 
-use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
-    Condition, DeleteObject, Error, HexBytes, ImportedVersion, ListGarbage, ListVersions, Location, Mutation,
-    ObjectContent, Operation, PutObject, Record, Relocation, RequestId, Timestamp, WriteTarget,
+    Condition, DeleteObject, Error, HexBytes, Imported, ImportedVersion, Location, Mutation, ObjectContent,
+    Operation, Outcome, PutObject, Record, Relocation, RequestId, Revised, Timestamp, WriteTarget, Written,
 };
 
-use super::batch::BatchRequests;
-use super::{define_request, narrow_integer};
+use super::define_endpoints;
+use crate::grpc::{Convert, convert_fields, convert_values, proto};
+use crate::request::{BatchRequests, define_request};
+use crate::{BatchResult, RecordBody, SuccessBody};
+
+define_endpoints! {
+    "get_object"(GetObjectRequest), GetObject -> Record: Record(record) => record;
+    "put_object"(PutObjectRequest), PutObject -> Written: Written(written) => written;
+    "delete_object"(DeleteObjectRequest), DeleteObject -> Written: Written(written) => written;
+    "relocate_object"(RelocateObjectRequest), RelocateObject -> Relocated: Revised(revised) => revised;
+    "import_object"(ImportObjectRequest), ImportObject -> Imported: Imported(imported) => imported;
+    "get_outcome"(GetOutcomeRequest), GetOutcome -> Outcome: Outcome(outcome) => outcome;
+    "batch_get_objects"(BatchGetRequest), BatchGetObjects -> BatchResults: Batch { results } => results;
+    "batch_put_objects"(BatchPutRequest), BatchPutObjects -> BatchResults: Batch { results } => results;
+    "batch_delete_objects"(BatchDeleteRequest), BatchDeleteObjects -> BatchResults: Batch { results } => results;
+}
 
 define_request! {
     PutObjectRequest {
@@ -96,65 +109,30 @@ define_request! {
     }
 }
 
-/// Defines a request body with the fields of a listing, which become `$listing`, and the given fields.
-macro_rules! define_listing_request {
-    ($name:ident { $($field:ident: $type:ty),* }, $listing:ident => $operation:expr) => {
-        define_request! {
-            $name {
-                bucket: String,
-                prefix: Option<String>,
-                delimiter: Option<String>,
-                start_after: Option<String>,
-                max_keys: Option<u64>,
-                continuation_token: Option<String>,
-                $($field: $type,)*
-            } => {
-                let $listing = zonemeta_protocol::ListObjects {
-                    bucket,
-                    prefix: prefix.unwrap_or_default(),
-                    delimiter: delimiter.unwrap_or_default(),
-                    start_after: start_after.unwrap_or_default(),
-                    max_keys: narrow_integer("max_keys", max_keys, 0, MAX_PAGE_ENTRIES)?,
-                    continuation_token,
-                };
-                $operation
-            }
-        }
-    };
-}
-pub(super) use define_listing_request;
-
-define_listing_request! { ListObjectsRequest {}, listing => Operation::ListObjects(listing) }
-
-define_listing_request! {
-    ListVersionsRequest { start_after_version: Option<u64>, include_content: Option<bool> }, listing => {
-        let include_content = include_content.unwrap_or(false);
-        Operation::ListVersions(Box::new(ListVersions { listing, start_after_version, include_content }))
-    }
-}
-
-define_request! {
-    ListGarbageRequest {
-        bucket: String,
-        min_age_ms: Option<u64>,
-        max_entries: Option<u64>,
-        continuation_token: Option<String>,
-    } => {
-        let max_entries = narrow_integer("max_entries", max_entries, 1, MAX_PAGE_ENTRIES)?;
-        Operation::ListGarbage(ListGarbage { bucket, min_age_ms, max_entries, continuation_token })
-    }
-}
-
-define_request! {
-    AcknowledgeGarbageRequest { bucket: String, garbage_ids: Vec<String> } =>
-        Operation::AcknowledgeGarbage { bucket, garbage_ids }
-}
+define_request! { GetOutcomeRequest { request_id: RequestId } => Operation::GetOutcome { request_id } }
 
 define_request! { BatchGetRequest { requests: BatchRequests<GetObjectRequest> } => requests.into_call()? }
 
 define_request! { BatchPutRequest { requests: BatchRequests<PutObjectRequest> } => requests.into_call()? }
 
 define_request! { BatchDeleteRequest { requests: BatchRequests<DeleteObjectRequest> } => requests.into_call()? }
+
+convert_values! {
+    Vec<BatchResult> => proto::BatchResults: |results| proto::BatchResults { results: results.convert()? };
+    RecordBody => proto::Record: |RecordBody { key, version, revision, content, modified_at }| {
+        let ObjectContent { size, checksum, locations, metadata } = content;
+        let (checksum, locations, modified_at) = (checksum.convert()?, locations.convert()?, modified_at.convert()?);
+        proto::Record { key, version, revision, size, checksum, locations, metadata, modified_at }
+    };
+    Outcome => proto::Outcome: |outcome| convert_outcome(outcome);
+    BatchResult => proto::BatchResult: |result| proto::BatchResult { result: Some(convert_batch_result(result)?) };
+}
+
+convert_fields! {
+    Written => proto::Written { version, request_id }
+    Revised => proto::Relocated { version, revision, request_id }
+    Imported => proto::Imported { is_imported, request_id }
+}
 
 pub(super) fn build_condition(if_version: Option<u64>, if_absent: Option<bool>) -> Result<Condition, Error> {
     match (if_version, if_absent.unwrap_or(false)) {
@@ -164,5 +142,25 @@ pub(super) fn build_condition(if_version: Option<u64>, if_absent: Option<bool>) 
         (Some(version), true) => Err(Error::invalid_argument(format!(
             "if_version is {version} and if_absent is true; expected at most one condition"
         ))),
+    }
+}
+
+fn convert_outcome(outcome: Outcome) -> proto::Outcome {
+    use proto::outcome::Kind;
+    let (kind, version, revision) = match outcome {
+        Outcome::Committed { version, revision } => (Kind::Committed, Some(version), Some(revision)),
+        Outcome::NotCommitted => (Kind::NotCommitted, None, None),
+        Outcome::Expired => (Kind::Expired, None, None),
+    };
+    proto::Outcome { outcome: kind.into(), version, revision }
+}
+
+fn convert_batch_result(result: BatchResult) -> Result<proto::batch_result::Result, Error> {
+    use proto::batch_result::Result::{Error, Record, Written};
+    match result {
+        BatchResult::Success(SuccessBody::Record(record)) => record.convert().map(Record),
+        BatchResult::Success(SuccessBody::Written(written)) => written.convert().map(Written),
+        BatchResult::Success(body) => unreachable!("a batch returned {body:?}"),
+        BatchResult::Failure(body) => body.error.convert().map(Error),
     }
 }

@@ -1,15 +1,27 @@
-//! The request bodies of multipart uploads.
+//! The operations on multipart uploads.
 
 use std::collections::BTreeMap;
 
 use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, MAX_PART_COUNT};
 use zonemeta_protocol::{
-    Condition, HexBytes, ListParts, ListUploads, Location, Mutation, Operation, Part, PartReference,
-    RequestId, UploadCompletion, WriteTarget,
+    Condition, HexBytes, ListParts, ListUploads, Location, Mutation, Operation, Part, PartPage,
+    PartReference, RequestId, UploadCompletion, UploadPage, UploadSummary, UploadWritten, WriteTarget,
 };
 
-use super::objects::{build_condition, define_listing_request};
-use super::{define_request, narrow_integer};
+use super::define_endpoints;
+use super::listings::define_listing_request;
+use super::objects::build_condition;
+use crate::grpc::{convert_fields, proto};
+use crate::request::{define_request, narrow_integer};
+
+define_endpoints! {
+    "create_upload"(CreateUploadRequest), CreateUpload -> UploadWritten: UploadWritten(written) => written;
+    "put_part"(PutPartRequest), PutPart -> UploadWritten: UploadWritten(written) => written;
+    "complete_upload"(CompleteUploadRequest), CompleteUpload -> Written: Written(written) => written;
+    "abort_upload"(AbortUploadRequest), AbortUpload -> UploadWritten: UploadWritten(written) => written;
+    "list_uploads"(ListUploadsRequest), ListUploads -> UploadPage: Uploads(page) => page;
+    "list_parts"(ListPartsRequest), ListParts -> PartPage: Parts(page) => page;
+}
 
 define_request! {
     CreateUploadRequest {
@@ -83,4 +95,13 @@ define_request! {
 define_listing_request! {
     ListUploadsRequest { start_after_upload_id: Option<u64> }, listing =>
         Operation::ListUploads(Box::new(ListUploads { listing, start_after_upload_id }))
+}
+
+convert_fields! {
+    proto::PartReference => PartReference { part_number, checksum }
+    UploadWritten => proto::UploadWritten { upload_id, request_id }
+    UploadSummary => proto::Upload { key, upload_id, created_at, metadata }
+    UploadPage => proto::UploadPage { uploads, common_prefixes, next_continuation_token }
+    Part => proto::Part { part_number, size, checksum, locations }
+    PartPage => proto::PartPage { parts, is_truncated }
 }

@@ -1,0 +1,47 @@
+//! The operations on buckets.
+
+use zonemeta_protocol::limits::{MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH, MAX_VERSION_FLOOR};
+use zonemeta_protocol::{BucketOptions, BucketSummary, Operation};
+
+use super::define_endpoints;
+use crate::grpc::{convert_fields, convert_values, proto};
+use crate::request::{define_request, narrow_integer};
+
+define_endpoints! {
+    "create_bucket"(CreateBucketRequest), CreateBucket -> Empty: Empty {} => ();
+    "get_bucket"(GetBucketRequest), GetBucket -> Bucket: Bucket(bucket) => bucket;
+    "delete_bucket"(DeleteBucketRequest), DeleteBucket -> Empty: Empty {} => ();
+    "list_buckets"(ListBucketsRequest), ListBuckets -> BucketList: Buckets { buckets } => buckets;
+}
+
+define_request! {
+    CreateBucketRequest {
+        bucket: String,
+        stripe_count: Option<u64>,
+        stripe_depth: Option<u64>,
+        versioning: Option<bool>,
+        version_floor: Option<u64>,
+    } => {
+        let stripe_count = narrow_integer("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;
+        let options = BucketOptions {
+            versioning: versioning.unwrap_or(false),
+            version_floor: narrow_integer("version_floor", version_floor, 0, MAX_VERSION_FLOOR)?.unwrap_or(0),
+            stripe_depth: narrow_integer("stripe_depth", stripe_depth, 0, MAX_STRIPE_DEPTH)?.unwrap_or(0),
+        };
+        Operation::CreateBucket { bucket, stripe_count, options }
+    }
+}
+
+define_request! { GetBucketRequest { bucket: String } => Operation::GetBucket { bucket } }
+
+define_request! { DeleteBucketRequest { bucket: String } => Operation::DeleteBucket { bucket } }
+
+define_request! { ListBucketsRequest {} => Operation::ListBuckets }
+
+convert_values! {
+    Vec<BucketSummary> => proto::BucketList: |buckets| proto::BucketList { buckets: buckets.convert()? };
+}
+
+convert_fields! {
+    BucketSummary => proto::Bucket { name, stripe_count, stripe_depth, versioning, version_floor, created_at }
+}

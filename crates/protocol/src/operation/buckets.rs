@@ -1,0 +1,47 @@
+//! The operations on buckets.
+
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::limits::{MAX_RESTORED_VERSION_FLOOR, MAX_STRIPE_COUNT, validate_range};
+use crate::{BucketOptions, Error, Timestamp};
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct BucketSummary {
+    pub name: String,
+    pub stripe_count: u16,
+    /// JSON omits 0.
+    #[serde(default)]
+    pub stripe_depth: u8,
+    pub versioning: bool,
+    /// Every version that the bucket assigns is above this.
+    pub version_floor: u64,
+    pub created_at: Timestamp,
+}
+
+impl Serialize for BucketSummary {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let BucketSummary { name, stripe_count, stripe_depth, versioning, version_floor, created_at } = self;
+        // The binary encoding is positional, so it cannot omit a field.
+        let has_depth = *stripe_depth > 0 || !serializer.is_human_readable();
+        let mut fields = serializer.serialize_struct("BucketSummary", 5 + usize::from(has_depth))?;
+        fields.serialize_field("name", name)?;
+        fields.serialize_field("stripe_count", stripe_count)?;
+        if has_depth {
+            fields.serialize_field("stripe_depth", stripe_depth)?;
+        }
+        fields.serialize_field("versioning", versioning)?;
+        fields.serialize_field("version_floor", version_floor)?;
+        fields.serialize_field("created_at", created_at)?;
+        fields.end()
+    }
+}
+
+pub(super) fn validate_creation(stripe_count: Option<u16>, options: &BucketOptions) -> Result<(), Error> {
+    validate_range("version_floor", options.version_floor, 0, MAX_RESTORED_VERSION_FLOOR)?;
+    stripe_count.map_or(Ok(()), validate_stripe_count)
+}
+
+pub(super) fn validate_stripe_count(stripe_count: u16) -> Result<(), Error> {
+    validate_range("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)
+}

@@ -1,0 +1,183 @@
+//! The operations that applications call, on every interface. Each family has a module with its requests and results.
+
+mod buckets;
+mod garbage;
+mod listings;
+mod objects;
+mod properties;
+mod uploads;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::buckets::*;
+pub use self::garbage::*;
+pub use self::listings::*;
+pub use self::objects::*;
+pub use self::properties::{OperationMemory, ProxyRouting, Target};
+use self::properties::{
+    define_operation_table, validate_encoded_size, validate_page_size, validate_shard_call,
+};
+pub use self::uploads::*;
+use crate::codec::deserialize_truncated;
+use crate::limits::{MAX_BATCH_ITEMS, validate_integer};
+use crate::{
+    Access, BucketId, BucketInfo, BucketOptions, ClusterStatus, ControlRequest, Error, Mutation, NodeId,
+    Record, Reply, RequestBody, RequestId, ShardId, ShardRequest, ShardVerification, codec,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Returns `Done`.
+    CreateBucket { bucket: String, stripe_count: Option<u16>, options: BucketOptions },
+    /// Returns `Bucket`.
+    GetBucket { bucket: String },
+    /// Returns `Done`.
+    DeleteBucket { bucket: String },
+    /// Returns `Buckets`.
+    ListBuckets,
+    /// Returns `Written`.
+    PutObject(PutObject),
+    /// Returns `Record`.
+    GetObject { bucket: String, key: String },
+    /// Returns `Written`.
+    DeleteObject(DeleteObject),
+    /// Returns `Page`.
+    ListObjects(ListObjects),
+    /// Returns `Record`. A delete marker is `no_such_key`.
+    GetVersion { bucket: String, key: String, version: u64 },
+    /// Returns `Relocated` for a relocation, `Imported` for an import, `UploadWritten` for a write that leaves
+    /// an upload open or aborts it, and `Written` otherwise.
+    Write { target: WriteTarget, mutation: Box<Mutation> },
+    /// Returns `Versions`.
+    ListVersions(Box<ListVersions>),
+    /// Returns `Uploads`.
+    ListUploads(Box<ListUploads>),
+    /// Returns `Parts`.
+    ListParts(ListParts),
+    /// Returns `Garbage`.
+    ListGarbage(ListGarbage),
+    /// Returns `Done`.
+    AcknowledgeGarbage {
+        bucket: String,
+        #[serde(deserialize_with = "deserialize_truncated::<MAX_BATCH_ITEMS, _, _>")]
+        garbage_ids: Vec<String>,
+    },
+    /// Used by nodes: removes a deleted bucket from the catalog if it has no outcomes and no garbage. Returns
+    /// `Done` either way.
+    PurgeBucket { bucket: String, deleted: Box<BucketInfo> },
+    /// Returns `Outcome`.
+    GetOutcome { request_id: RequestId },
+    /// Returns `Shard`.
+    LocateKey { bucket: String, key: String },
+    /// Returns `Shard`: the one that starts at the key.
+    SplitShard { bucket: String, key: String },
+    /// Returns `Status`.
+    GetStatus,
+    /// Returns `Verification`.
+    VerifyShard { shard_id: ShardId },
+    /// Used by nodes: completes an unfinished deletion attempt, and never begins one. Returns `Done`.
+    ResumeBucketDeletion { bucket: String, bucket_id: BucketId },
+    /// Used by nodes and by operator commands: sends one idempotent request to the leader of a shard. Returns
+    /// `Reply`.
+    CallShard { shard_id: ShardId, request: Box<ShardRequest> },
+    /// Used by nodes and by operator commands: sends one request to one node. Returns `Reply`.
+    CallNode { node_id: NodeId, body: Box<RequestBody> },
+    /// Returns `Reply` once the leader of any shard has answered a read. Also refreshes the map.
+    Ping,
+    /// Used by operator commands: like `Write`, but fails with `no_such_bucket` unless the name belongs to the bucket
+    /// with this [`BucketInfo::creation_token`]. A proxy of 0.2.0 cannot decode it.
+    WriteToBucket { creation_token: u64, target: WriteTarget, mutation: Box<Mutation> },
+}
+
+// The columns are the name, the access, the routing through proxies, the target, the memory, and the validation of
+// the fields other than the target.
+define_operation_table! {
+    GetObject { bucket, key } => "get_object", Read, ByKey, Key(bucket, key, None), Memory::NONE, Ok(());
+    GetVersion { bucket, key, version } => "get_object", Read, Any, Key(bucket, key, None),
+        Memory::NONE, validate_integer("version", *version);
+    PutObject(put) => "put_object", Write, ByKey, Key(&put.bucket, &put.key, put.request_id.as_ref()),
+        Memory::from_request(put.content.estimate_size_bytes()),
+        put.condition.validate().and_then(|()| put.content.validate());
+    DeleteObject(delete) => "delete_object", Write, ByKey,
+        Key(&delete.bucket, &delete.key, delete.request_id.as_ref()), Memory::NONE, delete.condition.validate();
+    Write { target, mutation } | WriteToBucket { target, mutation, .. } =>
+        mutation.get_name(), mutation.get_access(), ByKey,
+        Key(&target.bucket, &target.key, target.request_id.as_ref()),
+        Memory::from_request(mutation.estimate_size_bytes()), target.validate_write(mutation);
+    // An outcome lookup fences the request ID, so it can abort another client's write.
+    GetOutcome { request_id } => "get_outcome", Write, Any,
+        Key(&request_id.bucket, &request_id.key, Some(request_id)), Memory::NONE, Ok(());
+
+    ListObjects(listing) => "list_objects", Read, Any, Bucket(&listing.bucket),
+        listing.estimate_memory(), listing.validate();
+    ListVersions(request) => "list_versions", Read, Any, Bucket(&request.listing.bucket),
+        request.listing.estimate_history_memory(request.include_content), request.listing.validate();
+    ListUploads(request) => "list_uploads", Read, Any, Bucket(&request.listing.bucket),
+        request.listing.estimate_history_memory(true), request.listing.validate();
+    ListParts(request) => "list_parts", Read, Any, Key(&request.bucket, &request.key, None),
+        Memory::PART_PAGE, validate_page_size("max_parts", request.max_parts);
+
+    ListGarbage(request) => "list_garbage", Read, Any, Bucket(&request.bucket),
+        Memory::CONTENT_PAGE, validate_page_size("max_entries", request.max_entries);
+    AcknowledgeGarbage { bucket, garbage_ids } => "acknowledge_garbage", Write, Any, Bucket(bucket),
+        garbage::estimate_acknowledgement_memory(garbage_ids), garbage::validate_ids(garbage_ids);
+
+    CreateBucket { bucket, stripe_count, options } => "create_bucket", Administer, Unrepeatable, Bucket(bucket),
+        Memory::NONE, buckets::validate_creation(*stripe_count, options);
+    GetBucket { bucket } => "get_bucket", Read, Any, Bucket(bucket), Memory::NONE, Ok(());
+    DeleteBucket { bucket } => "delete_bucket", Administer, Unrepeatable, Bucket(bucket),
+        Memory::STRIPE_CALLS, Ok(());
+    ListBuckets {} => "list_buckets", Read, Paged, Catalog, Memory::CATALOG, Ok(());
+    PurgeBucket { bucket, deleted } => "purge_bucket", Administer, Any, Bucket(bucket),
+        Memory::NONE, buckets::validate_stripe_count(deleted.layout.stripe_count);
+    ResumeBucketDeletion { bucket, .. } => "resume_bucket_deletion", Administer, Any, Bucket(bucket),
+        Memory::NONE, Ok(());
+
+    LocateKey { bucket, key } => "locate_key", Read, Any, Key(bucket, key, None), Memory::NONE, Ok(());
+    SplitShard { bucket, key } => "split_shard", Administer, Any, Key(bucket, key, None), Memory::NONE, Ok(());
+    GetStatus {} => "get_status", Read, Command, Cluster, Memory::STATUS, Ok(());
+    VerifyShard { .. } => "verify_shard", Administer, Any, Cluster, Memory::NONE, Ok(());
+    Ping {} => "ping", Read, Any, Cluster, Memory::NONE, Ok(());
+    CallShard { request, .. } => "call_shard", request.get_access(), Command, Cluster,
+        Memory::from_request(request.estimate_size_bytes(codec::encode(request).len())),
+        validate_shard_call(request);
+    CallNode { body, .. } => "call_node", body.get_access(), Command, Cluster,
+        Memory::from_request(body.estimate_size_bytes(codec::encode(body).len())), validate_encoded_size(body);
+}
+
+impl Operation {
+    pub fn from_mutation(target: WriteTarget, mutation: Mutation) -> Operation {
+        Operation::Write { target, mutation: Box::new(mutation) }
+    }
+}
+
+impl From<ControlRequest> for Operation {
+    fn from(request: ControlRequest) -> Operation {
+        Operation::CallShard {
+            shard_id: ShardId::CONTROLLER,
+            request: Box::new(ShardRequest::Control(request)),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Output {
+    Done,
+    Buckets(Vec<BucketSummary>),
+    Written(Written),
+    Record(Record),
+    Page(#[serde(with = "crate::forwarding::BinaryPage")] Page),
+    Bucket(BucketSummary),
+    Relocated(Revised),
+    Imported(Imported),
+    UploadWritten(UploadWritten),
+    Versions(VersionPage),
+    Uploads(#[serde(with = "crate::forwarding::BinaryUploadPage")] UploadPage),
+    Parts(PartPage),
+    Garbage(#[serde(with = "crate::forwarding::BinaryGarbagePage")] GarbagePage),
+    Outcome(#[serde(with = "crate::forwarding::BinaryOutcome")] Outcome),
+    Shard(ShardId),
+    Status(ClusterStatus),
+    Verification(ShardVerification),
+    Reply(Box<Reply>),
+}
