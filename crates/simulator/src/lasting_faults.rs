@@ -129,6 +129,16 @@ impl World {
             zone_repair_delay_s: Some(1),
             ..ClusterSettings::default()
         }));
+        self.run_under_load(|world| {
+            let mut faults = LastingFaults { healthy_nodes, blocked_links: Vec::new() };
+            world.run_failures(&mut faults)?;
+            world.end_lasting_faults(&faults);
+            Ok(())
+        })
+    }
+
+    /// Runs the random workload during `inject_faults`, and then checks the recovery and the history.
+    pub fn run_under_load(&mut self, inject_faults: impl FnOnce(&mut World) -> CheckResult) -> CheckResult {
         let creation = self.generate_bucket_creation(PROBE_BUCKET);
         let _exists = self.execute_operation(creation)?;
         self.wait_for_recovery()?;
@@ -141,10 +151,9 @@ impl World {
         self.queue.schedule_after(0, Event::SubmitOperations);
         self.queue.schedule_after(0, Event::Reconfigure);
         let reconfiguration_interval = self.scenario.reconfiguration_interval;
-        let mut faults = LastingFaults { healthy_nodes, blocked_links: Vec::new() };
-        self.run_failures(&mut faults)?;
+        inject_faults(self)?;
 
-        self.end_lasting_faults(&faults);
+        (self.faults_end_time, self.clients.has_retransmissions) = (self.get_time(), false);
         self.scenario.reconfiguration_interval = reconfiguration_interval;
         self.wait_for_recovery()?;
         self.check_orphaned_rows()?;
@@ -307,7 +316,7 @@ impl World {
     }
 
     /// A verification commits an entry in any shard, and the puts also pass the admission of writes.
-    fn write_to_every_shard(&mut self) -> CheckResult {
+    pub fn write_to_every_shard(&mut self) -> CheckResult {
         let deadline = self.get_time() + WRITE_TIMEOUT;
         loop {
             let request = Box::new(ShardRequest::StartVerification);
@@ -330,7 +339,6 @@ impl World {
     }
 
     fn end_lasting_faults(&mut self, faults: &LastingFaults) {
-        (self.faults_end_time, self.clients.has_retransmissions) = (self.get_time(), false);
         self.network.unblock_links(&faults.blocked_links);
         for node in 0..self.machines.len() {
             self.machines[node].conditions.powered_off_until = 0;

@@ -3,6 +3,7 @@
 //! A run is one thread and a function of its seed. docs/simulator.md describes the model and the checks.
 
 mod capacity;
+mod churn;
 mod clients;
 mod damage;
 mod disk;
@@ -44,11 +45,20 @@ pub use large_cluster::{
     LargeClusterOptions, LoadBalance, SurvivorFailureReport, run_congestion, run_large_cluster,
 };
 pub use report::{Counters, RunReport};
+use world::{CheckResult, World};
 
 /// Runs one seed. Each step is logged through `tracing`.
 pub fn run_seed(seed: u64) -> RunReport {
-    let mut world = world::World::new(seed);
-    let result = panic::catch_unwind(AssertUnwindSafe(|| world.run_phases())).unwrap_or_else(|payload| {
+    run_world(World::new(seed), World::run_phases)
+}
+
+/// Like [`run_seed`], but the only faults are single nodes' failures, each with the loss of a zone.
+pub fn run_churn_seed(seed: u64) -> RunReport {
+    run_world(World::create_for_churn(seed), World::run_churn)
+}
+
+fn run_world(mut world: World, run: fn(&mut World) -> CheckResult) -> RunReport {
+    let result = panic::catch_unwind(AssertUnwindSafe(|| run(&mut world))).unwrap_or_else(|payload| {
         let message =
             payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
         Err(format!("panic: {}", message.unwrap_or("no message")))

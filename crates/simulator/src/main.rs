@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
-use zonemeta_simulator::{Counters, RunReport, run_seed};
+use zonemeta_simulator::{Counters, RunReport, run_churn_seed, run_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -21,6 +21,9 @@ struct Arguments {
     /// One seed, or A..B for the seeds from A to B exclusive
     #[arg(long, value_parser = parse_seeds)]
     seeds: Range<u64>,
+    /// Fail one node at a time and lose a zone meanwhile, instead of injecting random faults
+    #[arg(long)]
+    churn: bool,
     /// Default: the number of cores
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -96,7 +99,13 @@ impl Schedule {
 }
 
 /// Leaves the thread of a run that exceeds `timeout` behind, because only ending the process stops an infinite loop.
-fn run_seeds(seeds: Range<u64>, thread_count: usize, max_failure_count: usize, timeout: Duration) -> Summary {
+fn run_seeds(
+    run_seed: fn(u64) -> RunReport,
+    seeds: Range<u64>,
+    thread_count: usize,
+    max_failure_count: usize,
+    timeout: Duration,
+) -> Summary {
     let schedule = Arc::new(Mutex::new(Schedule { remaining_seeds: seeds, start_times: BTreeMap::new() }));
     let (sender, receiver) = mpsc::sync_channel(thread_count);
     let spawn_thread = || {
@@ -147,7 +156,8 @@ fn main() -> ExitCode {
     // A trace blocks while its reader does.
     let timeout =
         if arguments.trace { Duration::MAX } else { Duration::from_secs(arguments.timeout_s.get()) };
-    let summary = run_seeds(arguments.seeds, thread_count, max_failure_count, timeout);
+    let run_seed = if arguments.churn { run_churn_seed } else { run_seed };
+    let summary = run_seeds(run_seed, arguments.seeds, thread_count, max_failure_count, timeout);
     summary.print_totals(start.elapsed());
     if summary.failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

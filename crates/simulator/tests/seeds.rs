@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use zonemeta_simulator::{Counters, run_seed};
+use zonemeta_simulator::{Counters, run_churn_seed, run_seed};
 
 fn check_seeds(seeds: Range<u64>) {
     let mut activity = Counters::default();
@@ -35,6 +35,17 @@ fn pass_seeds_below_25() {
 #[test]
 fn pass_seeds_25_to_50() {
     check_seeds(25..50);
+}
+
+#[test]
+fn survive_zone_loss_during_churn() {
+    for seed in 0..4 {
+        assert_eq!(
+            run_churn_seed(seed).failure,
+            None,
+            "reproduce with zonemeta-simulator --churn --seeds {seed} --trace"
+        );
+    }
 }
 
 #[test]
