@@ -41,19 +41,6 @@ pub async fn list_buckets(client: &Client, options: Options) -> Result<Vec<(Stri
     }
 }
 
-/// Returns every entry, also those without a current bucket. One that changes meanwhile has its latest version last.
-pub async fn list_entries(client: &Client, options: Options) -> Result<Vec<CatalogEntry>> {
-    let mut entries: Vec<CatalogEntry> = Vec::new();
-    loop {
-        let after_version = entries.last().map_or(0, |entry| entry.version);
-        match call_controller(client, options, ControlRequest::ListChanges { after_version }).await? {
-            ControlResponse::Entries(page) if page.is_empty() => return Ok(entries),
-            ControlResponse::Entries(page) => entries.extend(page),
-            _ => bail!("the controller sent a malformed reply to ListChanges"),
-        }
-    }
-}
-
 /// Sends [`BucketState::Open`] of `attempt` to every shard of the bucket, and returns the attempt and the state that each
 /// then has. A failure in one stripe stops no other.
 pub async fn open_bucket(

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use anyhow::Result;
-use zonemeta_protocol::{Blocker, ErrorCode, NodeMode, Output, PlacementStatus, VERSION_6};
+use zonemeta_protocol::{Blocker, ErrorCode, NodeMode, Output, PlacementStatus};
 
 use crate::objects::ObjectName;
 use crate::output::{escape_value, format_table_with_header, print_json, print_line, print_notice};
@@ -37,7 +37,7 @@ pub async fn print_plan(session: &Session, arguments: &PlanArguments) -> Result<
 async fn describe_arbiter_needs(session: &Session, status: &PlacementStatus) -> Result<Vec<String>> {
     let has_empty_node =
         status.nodes.iter().any(|node| node.mode == NodeMode::Decommissioning && node.replica_count == 0);
-    if status.cluster_version < VERSION_6 || !has_empty_node {
+    if !has_empty_node {
         return Ok(Vec::new());
     }
     let needs = match session.client.list_arbiter_needs().await {

@@ -4,10 +4,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use zonemeta_protocol::{ClusterChange, Error, ErrorCode, Hello, NodePlacement, PlacementStatus, VERSION_6};
+use zonemeta_protocol::{ClusterChange, Error, ErrorCode, Hello, NodePlacement, PlacementStatus};
 use zonemeta_transport::{DialOptions, dial};
 
-use crate::output::{print_json, print_line, print_notice};
+use crate::output::{print_json, print_line};
 use crate::session::Session;
 
 const MAX_CONCURRENT_DIALS: usize = 32;
@@ -16,9 +16,6 @@ const ADOPTION_TIMEOUT: Duration = Duration::from_secs(60);
 /// Exceeds the time after which a new leader of the controller takes a silent node for down, in any cluster.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const IMPORT_NOTICE: &str = "\
-Existing buckets, and those that are created in the next five minutes, accept imports only with --restore-deleted.
-Wait that long before you restore an export.";
 
 #[derive(clap::Args)]
 pub struct UpgradeArguments {
@@ -48,9 +45,6 @@ pub async fn upgrade_cluster(session: &Session, arguments: &UpgradeArguments) ->
         let deadline = Instant::now() + ADOPTION_TIMEOUT;
         let wait_for_node = |node| wait_for_adoption(node, version, &options, deadline);
         stream::iter(nodes).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_DIALS, wait_for_node).await?;
-        if previous_version < VERSION_6 && version >= VERSION_6 {
-            print_notice(IMPORT_NOTICE);
-        }
     }
     if session.is_json {
         print_json(&serde_json::json!({ "previous_version": previous_version, "version": version }))
@@ -138,7 +132,7 @@ mod tests {
         });
         let options = DialOptions::default();
         check_running_build(&node, WIRE_VERSION, &options).await.unwrap();
-        for expected in ["node 2 supports only version 5", "node 2 is down"] {
+        for expected in ["node 2 supports only version 6", "node 2 is down"] {
             let error = check_running_build(&node, WIRE_VERSION, &options).await.unwrap_err();
             assert!(error.message.starts_with(expected), "{error}");
         }

@@ -8,9 +8,8 @@ use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, oneshot};
 use zonemeta_protocol::{
     ArbiterNeed, BucketOptions, BucketSummary, ClusterChange, ClusterStatus, DeleteObject, Error, ErrorCode,
-    ListObjects, MIN_UNSTORED_CHANGE_COUNT, Operation, Outcome, Output, Page, PlacementRequest,
-    PlacementResponse, PlacementStatus, PutObject, Record, RequestId, ShardId, ShardVerification, VERSION_6,
-    Written, build_uuid,
+    ListObjects, Operation, Outcome, Output, Page, PlacementRequest, PlacementResponse, PlacementStatus,
+    PutObject, Record, RequestId, ShardId, ShardVerification, Written, build_uuid,
 };
 use zonemeta_transport::{read_clocks, read_monotonic_clock};
 
@@ -173,35 +172,20 @@ impl Client {
         self.request_placement(PlacementRequest::GetStatus { change }).await
     }
 
-    /// Returns once the controller has recorded `change`. The resulting moves follow. From cluster version 6 on, it
+    /// Returns once the controller has recorded `change`. The resulting moves follow. It
     /// is applied at most once, and no copy of this or an earlier change takes effect afterwards.
-    /// The latter holds at version 5 too, unless a node or the proxy may run 0.2.0.
     pub async fn change_cluster(&self, change: ClusterChange) -> Result<PlacementStatus, Error> {
         let start_time = Instant::now();
-        let mut next_count = self.fetch_change_count(start_time).await?;
+        let mut change_count = self.fetch_change_count().await?;
         let token = rand::random();
         loop {
-            let Some(change_count) = next_count else {
-                let request = PlacementRequest::ChangeCluster(change);
-                return self.with_remaining_time(start_time).request_placement(request).await;
-            };
             let request = PlacementRequest::ChangeClusterOnce { change_count, token, change: change.clone() };
             let cause = match self.with_remaining_time(start_time).fetch_placement_response(request).await? {
                 PlacementResponse::Status(status) => return Ok(status),
                 // Another operator's change has used the count, so no copy of this request is ever executed.
                 PlacementResponse::ChangeCount(count) => {
-                    next_count = Some(count);
+                    change_count = count;
                     continue;
-                }
-                // The leader or the cluster version has changed, so no earlier copy can still be executed.
-                PlacementResponse::ChangeExpired if change_count >= MIN_UNSTORED_CHANGE_COUNT => {
-                    match self.fetch_change_count(start_time).await {
-                        Ok(count) => {
-                            next_count = count;
-                            continue;
-                        }
-                        Err(error) => error,
-                    }
                 }
                 PlacementResponse::ChangeExpired => Error::new(
                     ErrorCode::OutcomeUnknown,
@@ -213,48 +197,26 @@ impl Client {
         }
     }
 
-    /// Returns the decommissioning nodes that remain only as arbiters. Requires cluster version 6. Through a proxy of
-    /// 0.2.0, which cannot decode the request, the list is empty.
+    /// Returns the decommissioning nodes that remain only as arbiters.
     pub async fn list_arbiter_needs(&self) -> Result<Vec<ArbiterNeed>, Error> {
         match self.fetch_placement_response(PlacementRequest::ListArbiterNeeds).await {
             Ok(PlacementResponse::ArbiterNeeds(needs)) => Ok(needs),
             Ok(_) => Err(build_protocol_error("ArbiterNeeds")),
-            Err(error) if error.code == ErrorCode::InvalidArgument => Ok(Vec::new()),
             Err(error) => Err(error),
         }
     }
 
-    /// Returns none below cluster version 6.
     pub(crate) async fn list_removed_addresses(&self) -> Result<Vec<String>, Error> {
-        if self.get_placement(None).await?.cluster_version < VERSION_6 {
-            return Ok(Vec::new());
-        }
         match self.fetch_placement_response(PlacementRequest::ListRemovedAddresses).await? {
             PlacementResponse::RemovedAddresses(addresses) => Ok(addresses),
             _ => Err(build_protocol_error("RemovedAddresses")),
         }
     }
 
-    /// Returns `None` if the proxy, or a node that may run, does not support version 6.
-    async fn fetch_change_count(&self, start_time: Instant) -> Result<Option<u64>, Error> {
-        let status = self.with_remaining_time(start_time).get_placement(None).await?;
-        let has_old_node = status
-            .nodes
-            .iter()
-            .any(|node| node.max_version.map_or(node.is_live, |version| version < VERSION_6));
-        if status.cluster_version < VERSION_6 && (has_old_node || status.is_awaiting_reports) {
-            return Ok(None);
-        }
-        match self
-            .with_remaining_time(start_time)
-            .fetch_placement_response(PlacementRequest::GetChangeCount)
-            .await
-        {
-            Ok(PlacementResponse::ChangeCount(count)) => Ok(Some(count)),
-            Ok(_) => Err(build_protocol_error("ChangeCount")),
-            // A proxy of 0.2.0 cannot decode the request.
-            Err(error) if error.code == ErrorCode::InvalidArgument => Ok(None),
-            Err(error) => Err(error),
+    async fn fetch_change_count(&self) -> Result<u64, Error> {
+        match self.fetch_placement_response(PlacementRequest::GetChangeCount).await? {
+            PlacementResponse::ChangeCount(count) => Ok(count),
+            _ => Err(build_protocol_error("ChangeCount")),
         }
     }
 

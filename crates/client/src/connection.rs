@@ -96,7 +96,6 @@ fn is_node_specific(body: &RequestBody) -> bool {
             | RequestBody::RecoverOldRows(_)
             | RequestBody::GetClusterVersion
             | RequestBody::AnnounceNodes(_)
-            | RequestBody::WaiveNode { .. }
             | RequestBody::GetOutageId { .. }
             | RequestBody::WaiveOutage { .. }
     )

@@ -26,8 +26,8 @@ enum Behavior {
     ServeAfterRedial,
     /// Registered under a name that resolves without a name server, and never dialed.
     HaveHostName,
-    /// Like release 0.2.0, closes the connection at a request of version 6.
-    ServeVersion5,
+    /// Like release 0.3.0, closes the connection at a tagged request.
+    ServeVersion6,
 }
 
 /// Starts one node per behavior, in order of preference for leadership of the only shard.
@@ -76,17 +76,20 @@ async fn serve_connection(
     node_id: NodeId,
     behavior: Behavior,
 ) -> Result<(), TransportError> {
-    let wire_version = if behavior == Behavior::ServeVersion5 { 5 } else { WIRE_VERSION };
+    let wire_version = if behavior == Behavior::ServeVersion6 { 6 } else { WIRE_VERSION };
     let hello = Hello { wire_version, ..Hello::new(Some(map.cluster_id), Some(node_id)) };
     let mut connection = accept(socket, &hello, None).await?;
     let (sender, writer) = create_frame_queue(usize::MAX);
     let answer_requests = async {
         loop {
-            let request: Request = connection.reader.read_message().await?;
+            let payload = connection.reader.read_frame().await?;
+            if behavior == Behavior::ServeVersion6 && codec::is_tagged(payload) {
+                return Ok(());
+            }
+            let request: Request = codec::decode_message(payload)?;
             match (&request.body, behavior) {
                 (RequestBody::Shard(..), Behavior::Hang) => std::future::pending().await,
-                (RequestBody::Shard(..), Behavior::Close)
-                | (RequestBody::GetOutageId { .. }, Behavior::ServeVersion5) => return Ok(()),
+                (RequestBody::Shard(..), Behavior::Close) => return Ok(()),
                 (RequestBody::Shard(..), Behavior::ServeAfterRedial) => sender
                     .send_message(&Response::new(request.id, Err(Rejection::WrongShard(Vec::new()))))
                     .unwrap(),
@@ -113,7 +116,7 @@ fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
     match body {
         RequestBody::Ping => Reply::Pong,
         RequestBody::GetOutageId { .. } => Reply::OutageId(7),
-        RequestBody::WaiveNode { .. } | RequestBody::WaiveOutage { .. } => Reply::Done,
+        RequestBody::WaiveOutage { .. } => Reply::Done,
         RequestBody::GetReplicas { .. } => {
             Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers: Box::default() }
         }
@@ -134,7 +137,7 @@ fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
         RequestBody::Shard(_, ShardRequest::Control(ControlRequest::Placement(request))) => {
             let response = match *request {
                 PlacementRequest::GetStatus { .. } => PlacementResponse::Status(PlacementStatus {
-                    cluster_version: VERSION_6,
+                    cluster_version: WIRE_VERSION,
                     ..Default::default()
                 }),
                 // Another operator's change always comes first.
@@ -237,58 +240,27 @@ async fn resolve_names_of_nodes_before_they_are_dialed() {
 }
 
 #[tokio::test]
-async fn send_unconditional_waiver_only_to_node_of_version_5() {
-    let client = Client::new(start_nodes(&[Behavior::Serve, Behavior::ServeVersion5]).await).unwrap();
-    let node_id = NodeId(3);
-    let expected_bodies =
-        [RequestBody::WaiveOutage { node_id, outage_id: 7 }, RequestBody::WaiveNode { node_id }];
-    for (receiver_id, expected_body) in (1..).map(NodeId).zip(expected_bodies) {
-        let last_body = std::cell::Cell::new(None);
-        let call_node = async |node_id, body: RequestBody| {
-            last_body.set(Some(body.clone()));
-            match client.execute(Operation::CallNode { node_id, body: Box::new(body) }, OPTIONS).await? {
-                Output::Reply(reply) => Ok(*reply),
-                output => panic!("{output:?}"),
-            }
-        };
-        zonemeta_client::recovery::send_waiver(&call_node, receiver_id, node_id).await.unwrap();
-        assert_eq!(last_body.take(), Some(expected_body));
-    }
-}
-
-#[tokio::test]
-async fn send_damage_report_to_no_node_of_version_5() {
+async fn send_control_request_to_nodes_of_either_version() {
     let report = ControlRequest::ReportDamage { node_id: NodeId(2), shard_ids: vec![ShardId(1)] };
     let body =
         Box::new(RequestBody::Relay(ShardId::CONTROLLER, ShardRequest::Control(report.clone()).into()));
     let operations = [report.into(), Operation::CallNode { node_id: NodeId(1), body }];
-    for (behavior, expected_code) in
-        [(Behavior::Serve, None), (Behavior::ServeVersion5, Some(ErrorCode::InvalidArgument))]
-    {
+    for behavior in [Behavior::Serve, Behavior::ServeVersion6] {
         let client = Client::new(start_nodes(&[behavior]).await).unwrap();
         for operation in operations.clone() {
-            assert_eq!(client.execute(operation, OPTIONS).await.err().map(|error| error.code), expected_code);
+            assert!(matches!(client.execute(operation, OPTIONS).await, Ok(Output::Reply(_))));
         }
     }
 }
 
 #[tokio::test]
-async fn send_old_rows_order_to_no_node_of_version_5() {
-    let client = Client::new(start_nodes(&[Behavior::ServeVersion5]).await).unwrap();
+async fn send_old_rows_order_to_no_node_of_version_6() {
+    let client = Client::new(start_nodes(&[Behavior::ServeVersion6]).await).unwrap();
     let descriptor = ClusterMap::default().controller;
     let order = OldRowsOrder { descriptor, other_voters: None, is_empty: false, deletions: Vec::new() };
     let body = Box::new(RequestBody::RecoverOldRows(Box::new(order)));
     let error = client.execute(Operation::CallNode { node_id: NodeId(1), body }, OPTIONS).await.unwrap_err();
-    assert!(error.message.contains("wire_version is 5"), "{error}");
-}
-
-/// journal/drain-ignores-damaged-voter.md has the cause.
-#[tokio::test]
-#[should_panic(expected = "wire_version is 5")]
-async fn known_issue_report_no_damage_to_controller_of_version_5() {
-    let client = Client::new(start_nodes(&[Behavior::ServeVersion5]).await).unwrap();
-    let report = ControlRequest::ReportDamage { node_id: NodeId(2), shard_ids: vec![ShardId(1)] };
-    client.execute(report.into(), OPTIONS).await.unwrap();
+    assert!(error.message.contains("wire_version is 6"), "{error}");
 }
 
 #[tokio::test]
@@ -350,41 +322,6 @@ async fn known_issue_refuse_new_client_whose_endpoints_are_mostly_unknown() {
     );
     let error = read_key(config, Options::with_timeout(Duration::from_secs(5))).await;
     assert_eq!(error.code, ErrorCode::NoSuchKey, "the client refuses its own cluster: {error}");
-}
-
-/// Starts a proxy that finds no key. Like release 0.2.0, it names no cluster. Returns its address.
-async fn start_proxy_of_version_5() -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let serve_caller = async |socket| -> Result<(), TransportError> {
-        let hello = Hello { wire_version: 5, ..Hello::new(None, None) };
-        let mut connection = accept(socket, &hello, None).await?;
-        let (sender, writer) = create_frame_queue(usize::MAX);
-        tokio::spawn(writer.write_frames(connection.write_half));
-        loop {
-            let request: Request = connection.reader.read_message().await?;
-            let reply = match request.body {
-                RequestBody::Ping => Reply::Pong,
-                RequestBody::GetMap { .. } => Reply::Proxy,
-                _ => Reply::Record(None),
-            };
-            _ = sender.send_message(&Response::new(request.id, Ok(reply)));
-        }
-    };
-    tokio::spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
-            tokio::spawn(serve_caller(socket));
-        }
-    });
-    address
-}
-
-#[tokio::test]
-async fn use_several_proxies_that_name_no_cluster() {
-    let endpoints = vec![start_proxy_of_version_5().await, start_proxy_of_version_5().await];
-    let client = Client::new(ClientConfig::new(endpoints)).unwrap();
-    let error = client.execute(build_get("absent"), OPTIONS).await.unwrap_err();
-    assert_eq!(error.code, ErrorCode::NoSuchKey, "{error}");
 }
 
 /// Without its registry, the node at one of three endpoints may belong to another cluster.

@@ -10,7 +10,7 @@ use zonemeta_placement::{
 use zonemeta_protocol::limits::validate_range;
 use zonemeta_protocol::{
     ClusterChange, ClusterSettings, Error, ErrorCode, MAX_NODE_COUNT, MapDelta, MonotonicTime, NodeId,
-    NodeInfo, NodeMode, NodePlacement, PlacementStatus, ShardId, Traffic, VERSION_6,
+    NodeInfo, NodeMode, NodePlacement, PlacementStatus, ShardId, Traffic,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 
@@ -36,10 +36,6 @@ impl ControlMachine {
         {
             self.validate_upgrade(context.now.monotonic, version)?;
             if !is_dry_run {
-                if self.cluster_version < VERSION_6 {
-                    self.catalog.legacy_counters = self.catalog.counters;
-                    self.write_row(rows::encode_legacy_counters(&self.catalog.counters));
-                }
                 self.cluster_version = version;
                 self.write_row(rows::encode_cluster_version(version));
             }

@@ -219,23 +219,6 @@ impl Catalog {
         Some(self.assign_version(entry))
     }
 
-    pub fn abort_lost_deletions(
-        &mut self,
-        name: &str,
-        bucket_id: BucketId,
-        last_attempt: u64,
-        lost_attempt: u64,
-    ) -> Option<CatalogEntry> {
-        let mut entry = self.get_entry(name);
-        let bucket = find_current(&mut entry, bucket_id).filter(|bucket| {
-            bucket.deletion_attempt == last_attempt
-                && bucket.deletion_phase.is_none()
-                && lost_attempt > last_attempt
-        })?;
-        bucket.deletion_attempt = lost_attempt;
-        Some(self.assign_version(entry))
-    }
-
     pub fn decide_deletion(
         &mut self,
         name: &str,

@@ -8,10 +8,9 @@ use std::sync::Arc;
 
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
-    BucketInfo, CatalogEntry, ClusterChange, ClusterMap, ClusterSettings, ControlRequest, ControlResponse,
-    ERA_SHIFT, Error, ErrorCode, MAX_NODE_COUNT, MIN_UNSTORED_CHANGE_COUNT, MonotonicTime, NodeMode,
-    Operation, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply,
-    ShardId, ShardRequest, SigningKey, VERSION_6, codec,
+    BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, ERA_SHIFT, Error,
+    ErrorCode, MAX_NODE_COUNT, MonotonicTime, NodeMode, Operation, PlacementRequest, PlacementResponse,
+    PlacementStatus, PlannedChange, Rejection, Reply, ShardId, ShardRequest, SigningKey, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
@@ -71,9 +70,8 @@ pub struct ControlMachine {
     change_count: u64,
     /// The tokens of the latest [`PlacementRequest::ChangeClusterOnce`] requests, by the count that each has used.
     change_tokens: BTreeMap<u64, u64>,
-    /// Version 5 stores neither. There, each leader counts from its own start, and keeps a token for each count since.
-    first_unstored_count: u64,
-    unstored_tokens: Vec<u64>,
+    /// See [`ControlMachine::mark_migrated`].
+    is_migrated: bool,
     pub(crate) measurements: Measurements,
     pub(crate) arbiter_reports: ArbiterReports,
     pub(crate) planning: Planning,
@@ -111,8 +109,7 @@ impl ControlMachine {
             cluster_version,
             change_count: 0,
             change_tokens: BTreeMap::new(),
-            first_unstored_count: MIN_UNSTORED_CHANGE_COUNT,
-            unstored_tokens: Vec::new(),
+            is_migrated: false,
             measurements: Measurements::default(),
             arbiter_reports: ArbiterReports::default(),
             planning: Planning::default(),
@@ -153,11 +150,10 @@ impl ControlMachine {
         }
     }
 
-    /// Separates this leader's unstored change counts from those of other terms. Call before the first request.
-    pub fn set_term(&mut self, term: u64) {
-        // Fibonacci hashing spreads the terms over 2^62 counts.
-        self.first_unstored_count =
-            MIN_UNSTORED_CHANGE_COUNT + (term.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 2);
+    /// Call before the first request if this node's directory once had cluster version 5. The rows alone do not tell such a
+    /// cluster from one that began at version 6.
+    pub fn mark_migrated(&mut self) {
+        self.is_migrated = true;
     }
 
     /// Returns `None` if a job answers `reply_id`.
@@ -168,37 +164,11 @@ impl ControlMachine {
         request: PlacementRequest,
     ) -> Result<Option<PlacementResponse>, Error> {
         let now = context.now.monotonic;
-        let is_count_stored = self.cluster_version.max(context.cluster_version) >= VERSION_6;
-        let unstored_count = self.first_unstored_count + self.unstored_tokens.len() as u64;
         match request {
             PlacementRequest::GetStatus { change } => {
                 self.administer_cluster(context, reply_id, change, true)?
             }
-            PlacementRequest::ChangeCluster(change) => {
-                // A delayed copy could undo a later change. The version never decreases, and its own change is retried.
-                if self.cluster_version >= VERSION_6 && !matches!(change, ClusterChange::SetVersion(_)) {
-                    return Err(Error::invalid_argument(format!(
-                        "the cluster version is {}, and the change has no change_count; use a command line and \
-                         proxies that are newer than 0.2.0",
-                        self.cluster_version
-                    )));
-                }
-                self.administer_cluster(context, reply_id, Some(change), false)?
-            }
-            PlacementRequest::ChangeClusterOnce { change_count, token, change } if !is_count_stored => {
-                let token_index = change_count.wrapping_sub(self.first_unstored_count) as usize;
-                match self.unstored_tokens.get(token_index) {
-                    Some(&used) if used == token => {
-                        self.administer_cluster(context, reply_id, None, false)?
-                    }
-                    Some(_) => return Ok(Some(PlacementResponse::ChangeCount(unstored_count))),
-                    None if change_count == unstored_count => {
-                        self.administer_cluster(context, reply_id, Some(change), false)?;
-                        self.unstored_tokens.push(token);
-                    }
-                    None => return Ok(Some(PlacementResponse::ChangeExpired)),
-                }
-            }
+            PlacementRequest::Retired => return Err(Error::from_retired_request()),
             PlacementRequest::ChangeClusterOnce { change_count, token, change }
                 if change_count == self.change_count =>
             {
@@ -226,8 +196,7 @@ impl ControlMachine {
                 return Ok(Some(PlacementResponse::RemovedAddresses(addresses)));
             }
             PlacementRequest::GetChangeCount => {
-                let change_count = if is_count_stored { self.change_count } else { unstored_count };
-                return Ok(Some(PlacementResponse::ChangeCount(change_count)));
+                return Ok(Some(PlacementResponse::ChangeCount(self.change_count)));
             }
             PlacementRequest::SplitShard { bucket, key } => {
                 return Ok(Some(PlacementResponse::Split(self.request_split(now, &bucket, &key)?)));
@@ -300,9 +269,6 @@ impl ControlMachine {
             ControlRequest::CreateBucket { name, stripe_count, creation_token, options } => {
                 let node_ids = self.topology.get_map().nodes.iter().map(|node| node.id);
                 catalog.check_name_limit(name, self.measurements.find_catalog_limit(node_ids))?;
-                if context.cluster_version < VERSION_6 {
-                    catalog.legacy_counters = catalog.counters;
-                }
                 let created_at = context.get_timestamp();
                 let mut entry =
                     catalog.create_bucket(name, *stripe_count, *creation_token, *options, created_at)?;
@@ -335,11 +301,7 @@ impl ControlMachine {
                     ),
                 )
             }
-            ControlRequest::AbortLostDeletions { name, bucket_id, last_attempt, lost_attempt } => {
-                // From version 6 on, the reconciliation voids lost attempts, and later ones have an era.
-                validate_range("lost_attempt", *lost_attempt, 0, u64::from(u32::MAX / 2))?;
-                (name, catalog.abort_lost_deletions(name, *bucket_id, *last_attempt, *lost_attempt))
-            }
+            ControlRequest::Retired => return Err(Error::from_retired_request()),
             ControlRequest::FinishDeletion { name, bucket_id, attempt } => {
                 (name, catalog.finish_deletion(name, *bucket_id, *attempt))
             }
@@ -408,6 +370,11 @@ impl ControlMachine {
         self.cluster_version = self.cluster_version.max(stored.cluster_version.unwrap_or_default());
         (self.catalog.era, self.reconciliation.completed_era) = stored.eras;
         self.catalog.legacy_counters = stored.legacy_counters;
+        if self.is_migrated && stored.cluster_version.is_none() {
+            self.catalog.legacy_counters = self.catalog.counters;
+            self.write_row(rows::encode_legacy_counters(&self.catalog.counters));
+            self.write_row(rows::encode_cluster_version(self.cluster_version));
+        }
         self.pending_fences.extend(stored.pending_fences);
         self.topology.insert_changes(stored.map_changes);
         self.topology.removed_addresses.extend(stored.removed_addresses);

@@ -11,7 +11,7 @@ use zonemeta_protocol::limits::{validate_bucket_name, validate_key};
 use zonemeta_protocol::{
     ClusterSettings, Directives, Error, LoadReport, MonotonicTime, NodeId, NodeInfo, NodeMode, PlannedAction,
     PlannedChange, Reconfiguration, ShardChange, ShardDescriptor, ShardId, ShardLoad, SplitPoint,
-    SplitProgress, VERSION_6,
+    SplitProgress,
 };
 use zonemeta_replication::MachineContext;
 
@@ -318,12 +318,11 @@ impl ControlMachine {
         self.planning.empty_since = empty_since;
         let arbiter_ids =
             BTreeSet::from_iter(self.list_arbiter_needs(now).iter().map(|need| need.arbiter_id));
-        let has_version_6 = self.cluster_version >= VERSION_6;
         let removed = self.planning.empty_since.extract_if(.., |id, &mut time| {
             may_remove && now - time >= REMOVAL_DELAY && !arbiter_ids.contains(id)
         });
         let removed_ids = Vec::from_iter(removed.map(|(id, _)| id));
-        for &id in removed_ids.iter().filter(|_| has_version_6) {
+        for &id in &removed_ids {
             let node = self.topology.get_map().find_node(id).expect("a decommissioning node is registered");
             self.write_row(rows::encode_removed_address(&node.address));
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use zonemeta_protocol::{
     BucketId, BucketInfo, CatalogSummary, ERA_SHIFT, Error, Operation, Position, Reconciliation,
-    ShardDescriptor, ShardId, ShardRequest, VERSION_6,
+    ShardDescriptor, ShardId, ShardRequest,
 };
 use zonemeta_replication::MachineContext;
 
@@ -67,7 +67,7 @@ impl ControlMachine {
     /// After a recovery, moves every entry to the new era. The next leader repeats that if it is interrupted.
     pub(crate) fn start_reconciliation(&mut self, context: &MachineContext<'_>) {
         let era = self.catalog.counters.get_era();
-        if era <= self.catalog.era || context.cluster_version < VERSION_6 {
+        if era <= self.catalog.era {
             return;
         }
         self.catalog.era = era;

@@ -9,7 +9,7 @@ use zonemeta_liveness::{
     DRIFT_MARGIN, DiskHistory, Heartbeat, Liveness, MAX_PEER_COUNT, PEER_RETENTION, PeerView,
     SUPPORT_DURATION, Suspensions, WorkerReport,
 };
-use zonemeta_protocol::{ClusterId, ClusterMap, DiskId, MonotonicTime, NodeId, NodeInfo, Now, VERSION_6};
+use zonemeta_protocol::{ClusterId, ClusterMap, DiskId, MonotonicTime, NodeId, NodeInfo, Now};
 
 const HOLDER: usize = 0;
 const GRANTOR: usize = 1;
@@ -327,7 +327,7 @@ fn suspend_no_link_to_unneeded_peer_whose_retention_expires_first() {
         pair.run_connected(100);
         let holder = &pair.nodes[HOLDER];
         let now = holder.read_clocks(pair.time_ms).monotonic;
-        suspensions.update_links(now, &holder.liveness.get_view(), &map, VERSION_6);
+        suspensions.update_links(now, &holder.liveness.get_view(), &map);
     }
     assert!(pair.nodes[GRANTOR].liveness.get_view().peers.is_empty());
     assert!(suspensions.take_messages().is_empty(), "the holder seeks arbiters against a healthy peer");

@@ -14,8 +14,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::{DiskHistory, Incarnation};
 use zonemeta_protocol::{
-    CatalogEntry, ClusterId, ClusterMap, DiskId, MIN_WIRE_VERSION, NodeId, SUPPORTED_VERSIONS, VERSION_6,
-    codec, declare_stored_types,
+    CatalogEntry, ClusterId, ClusterMap, DiskId, MIN_WIRE_VERSION, NodeId, SUPPORTED_VERSIONS, codec,
+    declare_stored_types,
 };
 use zonemeta_storage::{DiskSpace, FileSystem, StorageError, StorageResult};
 
@@ -23,12 +23,10 @@ use zonemeta_storage::{DiskSpace, FileSystem, StorageError, StorageResult};
 const FORMAT_VERSION: u32 = 5;
 /// Later versions have only added kinds of records and rows.
 const MIN_FORMAT_VERSION: u32 = 4;
-const IDENTITY_FILE_NAME: &str = "identity";
-const MAP_FILE_NAME: &str = "map";
+pub(crate) const IDENTITY_FILE_NAME: &str = "identity";
+pub(crate) const MAP_FILE_NAME: &str = "map";
 const CATALOG_FILE_NAME: &str = "catalog";
-const VERSION_FILE_NAME: &str = "cluster-version";
-/// Below cluster version 6: the nonces of this release's latest start and of the start before it. 0.2.0 ignores it.
-const START_NONCES_FILE_NAME: &str = "start-nonces";
+pub(crate) const VERSION_FILE_NAME: &str = "cluster-version";
 /// The map of the first start with abandoned data.
 const ABANDONMENT_MAP_FILE_NAME: &str = "abandonment-map";
 /// Follows the name of a retained directory in that of its marker.
@@ -87,8 +85,21 @@ fn check_cluster_version(version: u32) -> StorageResult<u32> {
     })
 }
 
+pub(crate) fn write_file(fs: &dyn FileSystem, path: &Path, value: &impl codec::Stored) -> StorageResult<()> {
+    let body = codec::encode_stored(&(FORMAT_VERSION, value));
+    let bytes = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();
+    Ok(fs.replace_file(path, &bytes)?)
+}
+
+pub(crate) fn read_file<T: DeserializeOwned>(fs: &dyn FileSystem, path: &Path) -> StorageResult<T> {
+    read_file_with_format(fs, path).map(|(_, value)| value)
+}
+
 /// The file is a CRC-32 of the rest, the format version and the encoded value.
-fn read_file<T: DeserializeOwned>(fs: &dyn FileSystem, path: &Path) -> StorageResult<T> {
+pub(crate) fn read_file_with_format<T: DeserializeOwned>(
+    fs: &dyn FileSystem,
+    path: &Path,
+) -> StorageResult<(u32, T)> {
     let bytes = fs.read_file(path)?;
     let (_, body) = bytes
         .split_first_chunk()
@@ -102,7 +113,7 @@ fn read_file<T: DeserializeOwned>(fs: &dyn FileSystem, path: &Path) -> StorageRe
         );
         return Err(StorageError::UnsupportedFormat(message));
     }
-    Ok(codec::decode(encoded_value)?)
+    Ok((version, codec::decode(encoded_value)?))
 }
 
 fn remove_unreadable_file(fs: &dyn FileSystem, path: &Path) -> StorageResult<bool> {
@@ -123,6 +134,7 @@ impl Disk {
         random_ids: [u64; 2],
     ) -> StorageResult<Disk> {
         fs.create_directory(&directory)?;
+        crate::format_migration::migrate_directory(&*fs, &directory)?;
         let [disk_id, spare_disk_id] = random_ids.map(DiskId);
         let identity = Identity { node_id, disk_id, initial_cluster: None, history: DiskHistory::default() };
         let mut disk = Disk { fs, directory, identity, spare_disk_id };
@@ -146,14 +158,12 @@ impl Disk {
         Ok(disk)
     }
 
-    fn read_file<T: DeserializeOwned>(&self, name: &str) -> StorageResult<T> {
+    pub(crate) fn read_file<T: DeserializeOwned>(&self, name: &str) -> StorageResult<T> {
         read_file(&*self.fs, &self.directory.join(name))
     }
 
     fn write_file(&self, name: &str, value: &impl codec::Stored) -> StorageResult<()> {
-        let body = codec::encode_stored(&(FORMAT_VERSION, value));
-        let bytes = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();
-        Ok(self.fs.replace_file(&self.directory.join(name), &bytes)?)
+        write_file(&*self.fs, &self.directory.join(name), value)
     }
 
     pub(crate) fn write_identity(&self) -> StorageResult<()> {
@@ -219,45 +229,11 @@ impl Disk {
     /// Fails afterwards if this build does not support `version`, which stops the node.
     pub(crate) fn write_cluster_version(&self, version: u32) -> StorageResult<u32> {
         self.write_file(VERSION_FILE_NAME, &version)?;
-        if version >= VERSION_6 {
-            self.remove_start_nonces()?;
-        }
         check_cluster_version(version)
     }
 
-    fn remove_start_nonces(&self) -> StorageResult<()> {
-        match self.has_marker(START_NONCES_FILE_NAME)? {
-            true => self.store_marker(START_NONCES_FILE_NAME, false),
-            false => Ok(()),
-        }
-    }
-
-    /// Returns whether 0.2.0 may have run on this disk since the latest [`Disk::record_start`].
-    pub(crate) fn was_downgraded(&self) -> bool {
-        match self.read_file::<Vec<u64>>(START_NONCES_FILE_NAME) {
-            Ok(nonces) => self.get_incarnation().is_some_and(|latest| !nonces.contains(&latest.nonce)),
-            Err(StorageError::Io(error)) if error.kind() == io::ErrorKind::NotFound => false,
-            Err(_) => true,
-        }
-    }
-
-    /// Durably adds an incarnation. The caller must have acted on [`Disk::was_downgraded`].
-    pub(crate) fn record_start(
-        &mut self,
-        nonce: u64,
-        log_sequence: u64,
-        cluster_version: u32,
-    ) -> StorageResult<Incarnation> {
-        if cluster_version < VERSION_6 {
-            // The previous start stays the latest if a crash precedes the identity's write.
-            let previous_nonce = self.get_incarnation().map(|previous| previous.nonce);
-            self.write_file(
-                START_NONCES_FILE_NAME,
-                &Vec::from_iter(previous_nonce.into_iter().chain([nonce])),
-            )?;
-        } else {
-            self.remove_start_nonces()?;
-        }
+    /// Durably adds an incarnation.
+    pub(crate) fn record_start(&mut self, nonce: u64, log_sequence: u64) -> StorageResult<Incarnation> {
         let incarnation = self.identity.history.record_start(self.identity.disk_id, nonce, log_sequence);
         self.write_identity().map(|()| incarnation)
     }
@@ -427,30 +403,6 @@ mod tests {
         assert_eq!(disk.load_abandonment_map().unwrap(), Some(initial_map));
         fs.set_unreadable_file(None);
         assert_eq!(disk.load_abandonment_map().unwrap(), Some(later_map));
-    }
-
-    #[test]
-    fn detect_downgrade_after_a_crash_at_any_operation_of_a_start() {
-        for operation_count in 0.. {
-            let fs = Arc::new(MemoryFileSystem::new(0));
-            let open_disk = || Disk::open(fs.clone(), "/data".into(), NodeId(1), [1, 2]).unwrap();
-            let mut disk = open_disk();
-            disk.record_start(1, 0, MIN_WIRE_VERSION).unwrap();
-            fs.fail_after(Some(operation_count));
-            let result = disk.record_start(2, 0, MIN_WIRE_VERSION);
-            fs.fail_after(None);
-            fs.simulate_power_loss();
-            let mut disk = open_disk();
-            assert!(!disk.was_downgraded(), "after {operation_count} operations");
-            // 0.2.0 records its start only in the identity.
-            disk.identity.history.record_start(DiskId(1), 3, 0);
-            assert!(disk.was_downgraded(), "after {operation_count} operations");
-            if result.is_ok() {
-                disk.write_cluster_version(VERSION_6).unwrap();
-                assert!(!disk.has_marker(START_NONCES_FILE_NAME).unwrap());
-                break;
-            }
-        }
     }
 
     #[test]

@@ -16,9 +16,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::Heartbeat;
-use zonemeta_protocol::{
-    ClusterId, ClusterMap, DiskId, MIN_WIRE_VERSION, NodeId, NodeInfo, ShardDescriptor, VERSION_6,
-};
+use zonemeta_protocol::{ClusterId, ClusterMap, DiskId, NodeId, NodeInfo, ShardDescriptor};
 use zonemeta_storage::StorageResult;
 
 use crate::disk::{Disk, InitialCluster};
@@ -42,9 +40,9 @@ pub(crate) enum JoinMessage {
         disk_id: DiskId,
         consent: Option<u64>,
     },
-    Response(JoinResponse),
-    /// Replaces `Response` from version 6 on.
-    VersionedResponse {
+    /// Reserves an index of the positional encoding.
+    Retired,
+    Response {
         cluster_version: u32,
         response: JoinResponse,
     },
@@ -70,10 +68,7 @@ impl JoinMessage {
     ) -> JoinMessage {
         let (nodes, controller) = (map.nodes.clone(), Box::new(map.controller.clone()));
         let response = JoinResponse { nonce, initial_cluster, nodes, controller };
-        match cluster_version >= VERSION_6 {
-            true => JoinMessage::VersionedResponse { cluster_version, response },
-            false => JoinMessage::Response(response),
-        }
+        JoinMessage::Response { cluster_version, response }
     }
 
     pub fn into_frame(self) -> PeerFrame {
@@ -213,8 +208,7 @@ impl Joiner {
                     self.bootstrap_cluster()?;
                 }
             }
-            JoinMessage::Response(response) => self.handle_response(response, MIN_WIRE_VERSION)?,
-            JoinMessage::VersionedResponse { cluster_version, response } => {
+            JoinMessage::Response { cluster_version, response } => {
                 self.handle_response(response, cluster_version)?
             }
             _ => {}

@@ -14,6 +14,7 @@ use zonemeta_replication::{
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
 
 use crate::disk::{DRAIN_MARKER_NAME, InitialCluster};
+use crate::format_migration;
 use crate::join::verify_zone;
 use crate::worker::{NodeContext, Rebuild};
 use crate::{Disk, Joiner, LogWriter, NodeSettings, SharedMap, Worker, WorkerAssignment};
@@ -127,10 +128,8 @@ fn load_node(
         replicas[assignment.find_shard_worker(replica.get_shard_id())].push(replica);
     }
 
-    if disk.was_downgraded() {
-        claims.discard_old_rows(&*engine)?;
-    }
-    let incarnation = disk.record_start(rng.random(), position.sequence, map.get_cluster_version())?;
+    format_migration::handle_past_downgrade(&disk, || claims.discard_old_rows(&*engine))?;
+    let incarnation = disk.record_start(rng.random(), position.sequence)?;
     let liveness = Liveness::new(
         initial_cluster.map.cluster_id,
         node_id,
@@ -145,6 +144,7 @@ fn load_node(
         initial_cluster,
         map: map.clone(),
         was_map_unreadable,
+        is_migrated: disk.has_marker(format_migration::MARKER_NAME)?,
         assignment: assignment.clone(),
         recovery_fence: Default::default(),
         disk: disk.clone(),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::{ArbitrationMessage, Incarnation, Probe, Witness};
-use zonemeta_protocol::{MIN_WIRE_VERSION, VERSION_6};
+use zonemeta_protocol::MIN_WIRE_VERSION;
 use zonemeta_replication::ShardMessage;
 
 use crate::WorkerAssignment;
@@ -30,15 +30,14 @@ pub(crate) enum FrameBody {
     Arbitration(ArbitrationMessage),
     Relay(Vec<(RelayId, RelayMessage)>),
     Fence(FenceMessage),
-    /// Replaces `Replication` from version 6 on. A node that lacks `cluster_version` thus never reads `messages`.
+    /// The form in which `Replication` is sent. The receiver converts it once it has stored `cluster_version`.
     VersionedReplication {
         cluster_version: u32,
         sender: Witness,
         messages: Vec<ShardMessage>,
     },
-    /// From version 6 on.
     Probe(Probe),
-    /// From version 6 on. The bytes that the receiver may write to shards with a voter on the sender until the next
+    /// The bytes that the receiver may write to shards with a voter on the sender until the next
     /// grant. `None` lifts the limit.
     SpaceGrant(Option<u32>),
 }
@@ -49,10 +48,7 @@ impl PeerFrame {
         sender: Witness,
         messages: Vec<ShardMessage>,
     ) -> PeerFrame {
-        PeerFrame(match cluster_version >= VERSION_6 {
-            true => FrameBody::VersionedReplication { cluster_version, sender, messages },
-            false => FrameBody::Replication { sender, messages },
-        })
+        PeerFrame(FrameBody::VersionedReplication { cluster_version, sender, messages })
     }
 
     /// Returns `None` unless this is a frame of replication.

@@ -108,7 +108,7 @@ impl WorkerAssignment {
             | RequestBody::GetMap { .. }
             | RequestBody::GetShards { .. }
             | RequestBody::ListCachedBuckets { .. }
-            | RequestBody::WaiveNode { .. }
+            | RequestBody::Retired
             | RequestBody::GetOutageId { .. }
             | RequestBody::WaiveOutage { .. }
             | RequestBody::GetClusterVersion

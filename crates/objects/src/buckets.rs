@@ -6,8 +6,8 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
-    BucketDeletion, BucketId, BucketLayout, BucketState, ERA_SHIFT, PROBE_ATTEMPT, Position, PositionRange,
-    Rejection, Reply, codec,
+    BucketId, BucketLayout, BucketState, ERA_SHIFT, PROBE_ATTEMPT, Position, PositionRange, Rejection, Reply,
+    codec,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{RowReader, ScanStep, StorageResult, WriteBatchBuilder};
@@ -228,34 +228,6 @@ pub fn copy_stripe_rows(
         let [source_key, target_key] = [&part_start, child_start]
             .map(|start| [&encode_position_key(BUCKET_FAMILY, start), suffix].concat());
         reader.get(&source_key)?.inspect(|value| builder.put_row(&target_key, value));
-    }
-    Ok(())
-}
-
-/// Adds to `builder` the statuses of `deletions` that exceed the stored ones, for a recovery that divides the shard of
-/// `source_range` into shards with `ranges`.
-pub fn write_deletion_rows(
-    reader: &dyn RowReader,
-    source_range: &PositionRange,
-    ranges: &[PositionRange],
-    deletions: &[BucketDeletion],
-    builder: &mut WriteBatchBuilder,
-) -> StorageResult<()> {
-    if deletions.is_empty() {
-        return Ok(());
-    }
-    let table = BucketTable::load_rows(reader, source_range)?;
-    for &(layout, attempt, state) in deletions {
-        let (status, current) =
-            (BucketStatus { attempt, state }, table.get_stored_status(layout.bucket_id).value);
-        if current.state != BucketState::Deleted && status > current {
-            let value = codec::encode_stored(&(layout.bucket_id, status));
-            for stripe in layout.iter_stripe_ranges() {
-                for part in ranges.iter().filter_map(|range| stripe.intersect(range)) {
-                    builder.put_row(&encode_position_key(BUCKET_FAMILY, &part.start), &value);
-                }
-            }
-        }
     }
     Ok(())
 }

@@ -3,8 +3,8 @@
 use std::cell::LazyCell;
 
 use zonemeta_protocol::{
-    ImportedVersion, Location, ObjectContent, Position, Record, RecordStamp, Timestamp, VERSION_6,
-    WriteFailure, WriteOutcome, get_uuid_time_ms,
+    ImportedVersion, Location, ObjectContent, Position, Record, RecordStamp, Timestamp, WriteFailure,
+    WriteOutcome, get_uuid_time_ms,
 };
 use zonemeta_storage::{RowReader, StorageResult};
 
@@ -99,8 +99,8 @@ impl ObjectMachine {
         related: &RelatedRows,
         import: &ImportedVersion,
     ) -> StorageResult<WriteOutcome> {
-        let (&Evaluation { context, position, write, .. }, record) = (evaluation, &import.record);
-        self.extend_retention(context, position);
+        let (&Evaluation { context: _, position, write, .. }, record) = (evaluation, &import.record);
+        self.extend_retention(position);
         let (history, newest_history) =
             (decode_row(related.version.as_ref())?, decode_row(related.newest_versions.first())?);
         let latest = evaluation.record.as_ref().or(newest_history.as_ref());
@@ -138,7 +138,7 @@ impl ObjectMachine {
             stamp.revision = stamp.revision.max(replaced.packed.stamp.revision + 1);
         }
         self.raise_stripe_counter(evaluation, stamp.revision);
-        let digest = if stamp.revision != stamp.version && context.cluster_version >= VERSION_6 {
+        let digest = if stamp.revision != stamp.version {
             let revisions = ImportRevisions { source: record.revision, committed: stamp.revision };
             StoredDigest::Import(write.compute_digest(), revisions)
         } else {
@@ -177,10 +177,9 @@ impl ObjectMachine {
         // Disk format 4 did not record which garbage was acknowledged.
         let is_legacy_version = write.bucket_created_at_ms < self.clock.time.wall.upgraded_at_ms
             && version <= write.version_base + self.legacy_version_counter;
-        // 0.2.0 left no trace of a delete, nor of the bytes that a deleted bucket had imported. Until the upgrade, it
-        // can have led this shard at any time.
-        let lacks_tombstones = evaluation.context.cluster_version < VERSION_6
-            || self.tombstones_since_ms.is_none_or(|time_ms| write.bucket_created_at_ms < time_ms);
+        // 0.2.0 left no trace of a delete, nor of the bytes that a deleted bucket had imported.
+        let lacks_tombstones =
+            self.tombstones_since_ms.is_none_or(|time_ms| write.bucket_created_at_ms < time_ms);
         removals.is_released
             || lacks_tombstones
             || removals.is_version_deleted

@@ -53,7 +53,7 @@ mod version_reads;
 mod versions;
 mod write;
 
-pub use buckets::{copy_stripe_rows, write_deletion_rows};
+pub use buckets::copy_stripe_rows;
 pub use machine::{ObjectMachine, ObjectSettings};
 pub use machine_state::{build_state_without_rows, skip_lost_values};
 pub use memory::RequestMemory;

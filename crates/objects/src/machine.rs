@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{
     BucketState, KeyQuery, PROBE_ATTEMPT, Position, PositionRange, Rejection, Reply, ScanKind, ScanRequest,
-    ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, VERSION_6, WriteRequest,
+    ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, WriteRequest,
 };
 use zonemeta_replication::{
     MachineContext, MachineEffects, Proposal, ReadOutput, ReplyId, RequestRead, RequestReadFunction,
@@ -189,11 +189,9 @@ impl ObjectMachine {
         }
     }
 
-    /// Call before any proposal is sealed, because 0.2.0 cannot decode a state with `tombstones_since_ms`.
-    fn follow_cluster_version(&mut self, context: &MachineContext<'_>) {
-        if context.cluster_version < VERSION_6 {
-            self.tombstones_since_ms = None;
-        } else if self.tombstones_since_ms.is_none() && context.median_clock.latest_ms < u64::MAX {
+    /// Stores `tombstones_since_ms` in a shard whose state is from cluster version 5.
+    fn migrate_state(&mut self, context: &MachineContext<'_>) {
+        if self.tombstones_since_ms.is_none() && context.median_clock.latest_ms < u64::MAX {
             self.tombstones_since_ms =
                 Some(context.median_clock.latest_ms.saturating_add(MAX_REQUEST_ID_SKEW_MS));
             self.pipeline.open_proposal();
@@ -314,7 +312,7 @@ impl ObjectMachine {
             } => {
                 self.advance_clock(context);
                 for stripe in layout.iter_stripe_ranges() {
-                    self.extend_retention(context, &stripe.start);
+                    self.extend_retention(&stripe.start);
                 }
                 self.seal_full_proposal();
                 self.report_bucket(context, reply_id, layout);
@@ -360,7 +358,7 @@ impl StateMachine for ObjectMachine {
         reply_id: ReplyId,
         request: ShardRequest,
     ) -> StorageResult<()> {
-        self.follow_cluster_version(context);
+        self.migrate_state(context);
         if let Err(rejection) = validate_request(&request) {
             context.effects.responses.push((reply_id, Err(rejection)));
             return Ok(());
@@ -424,7 +422,7 @@ impl StateMachine for ObjectMachine {
     }
 
     fn take_proposal(&mut self, context: &mut MachineContext<'_>) -> Option<Proposal> {
-        self.follow_cluster_version(context);
+        self.migrate_state(context);
         if self.pipeline.has_open_proposal() {
             self.seal_proposal();
         }
@@ -453,7 +451,7 @@ impl StateMachine for ObjectMachine {
         if is_loaded {
             self.copy_bucket_status(start);
             self.write_reconciled_state(start);
-            self.write_retention_row(context, start);
+            self.write_retention_row(start);
         }
         is_loaded
     }

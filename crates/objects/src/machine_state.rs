@@ -19,7 +19,7 @@ pub(crate) struct MachineState {
     /// The last `version_counter` under disk format 4, which stored no bounds on collected versions.
     #[serde(skip)]
     pub legacy_version_counter: u64,
-    /// Above the creation time of every bucket in which 0.2.0 can have led the shard. 0 if the shard has stored no
+    /// Above the creation time of every bucket in which 0.1.0 or 0.2.0 can have led the shard. 0 if the shard has stored no
     /// state at cluster version 5. `None`, and not stored, before version 6.
     #[serde(skip)]
     pub tombstones_since_ms: Option<u64>,
@@ -36,7 +36,6 @@ impl MachineState {
             state.time.wall.used_times = zonemeta_protocol::UsedTimes::UNKNOWN;
             state.time.wall.upgraded_at_ms = u64::MAX;
             state.legacy_version_counter = state.version_counter;
-            state.tombstones_since_ms = Some(0);
         } else {
             let (fields, remainder) = codec::decode_prefix(remainder)?;
             (state.time.wall, state.legacy_version_counter) = fields;

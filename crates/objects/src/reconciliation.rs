@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::MAX_IMPORTED_COUNTER;
 use zonemeta_protocol::{
-    BucketId, CatalogSummary, ControlRequest, Position, Reconciliation, Reply, STRIPE_PREFIX_BYTES,
-    VERSION_6, codec, compute_version_offset,
+    BucketId, CatalogSummary, ControlRequest, Position, Reconciliation, Reply, STRIPE_PREFIX_BYTES, codec,
+    compute_version_offset,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 
@@ -85,8 +85,7 @@ impl ObjectMachine {
     #[inline]
     pub(crate) fn needs_reconciliation(&self, context: &MachineContext<'_>) -> bool {
         let reconciled = &self.buckets.reconciled.value;
-        (reconciled.shard_era < self.descriptor.get_era() || reconciled.catalog.era < context.controller_era)
-            && context.cluster_version >= VERSION_6
+        reconciled.shard_era < self.descriptor.get_era() || reconciled.catalog.era < context.controller_era
     }
 
     pub(crate) fn reconcile_buckets(
@@ -107,7 +106,7 @@ impl ObjectMachine {
                 counter.min(MAX_IMPORTED_COUNTER).saturating_sub(MAX_SKIPPED_COUNTER)
             };
             // These changes can take several proposals, so the row that ends the reconciliation follows them.
-            self.reconcile_retention(context, &catalog);
+            self.reconcile_retention(&catalog);
             self.buckets.remove_void_statuses(catalog.era);
             for (layout, attempt, state) in deletions {
                 self.raise_bucket_status(layout, BucketStatus { attempt, state });

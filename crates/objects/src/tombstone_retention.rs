@@ -8,8 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::IMPORTED_LOCATIONS_VERSION;
 use zonemeta_protocol::{
-    BucketLayout, BucketState, CatalogSummary, DiskFullness, Position, STRIPE_PREFIX_BYTES, Timestamp,
-    VERSION_6, codec,
+    BucketLayout, BucketState, CatalogSummary, DiskFullness, Position, STRIPE_PREFIX_BYTES, Timestamp, codec,
 };
 use zonemeta_replication::MachineContext;
 use zonemeta_storage::StorageResult;
@@ -144,11 +143,10 @@ impl ObjectMachine {
         let is_discarded = usage.deadline_ms.is_some_and(|deadline_ms| {
             deadline_ms <= now_ms || context.disk_fullness > DiskFullness::Available
         });
-        self.set_stripe_state(context, position, StripeState { is_discarded, usage });
+        self.set_stripe_state(position, StripeState { is_discarded, usage });
         if is_discarded {
             Retention::Discarded
-        } else if usage.deadline_ms.is_some() || context.cluster_version < VERSION_6 {
-            // A leader of 0.2.0 would delete the bucket without scheduling a pass.
+        } else if usage.deadline_ms.is_some() {
             Retention::Temporary
         } else {
             Retention::Permanent
@@ -156,20 +154,20 @@ impl ObjectMachine {
     }
 
     /// Keeps the tombstones of a stripe that is receiving imports, however many they are.
-    pub(crate) fn extend_retention(&mut self, context: &MachineContext<'_>, position: &Position) {
+    pub(crate) fn extend_retention(&mut self, position: &Position) {
         let (mut state, retention_ms) =
             (self.buckets.retention.get_state(position), self.clock.get_retention_ms());
         let min_deadline_ms = self.clock.time.now_ms.saturating_add(retention_ms);
         if state.usage.deadline_ms.is_some_and(|deadline_ms| deadline_ms < min_deadline_ms) {
             state.usage.deadline_ms =
                 Some(min_deadline_ms.saturating_add(retention_ms / DEADLINE_STEPS_PER_RETENTION));
-            self.set_stripe_state(context, position, state);
+            self.set_stripe_state(position, state);
         }
     }
 
-    pub(crate) fn discard_tombstones(&mut self, context: &MachineContext<'_>, position: &Position) {
+    pub(crate) fn discard_tombstones(&mut self, position: &Position) {
         let state = StripeState { is_discarded: true, ..self.buckets.retention.get_state(position) };
-        self.set_stripe_state(context, position, state);
+        self.set_stripe_state(position, state);
     }
 
     /// Starts a pass of the sweep if a deleted bucket may have tombstones, which would keep it in the catalog.
@@ -180,14 +178,14 @@ impl ObjectMachine {
     }
 
     /// Call before a reconciliation with `catalog` deletes or reopens buckets.
-    pub(crate) fn reconcile_retention(&mut self, context: &MachineContext<'_>, catalog: &CatalogSummary) {
+    pub(crate) fn reconcile_retention(&mut self, catalog: &CatalogSummary) {
         for prefix in Vec::from_iter(self.buckets.retention.0.keys().copied()) {
             let position = Position(prefix.to_vec().into());
             let bucket_id = get_bucket_id(&position);
             let was_deleted = self.buckets.get_status(bucket_id).value.state == BucketState::Deleted;
             match (was_deleted, catalog.current_ids.contains_id(bucket_id)) {
                 // The sweep may have purged the tombstones.
-                (true, true) => self.discard_tombstones(context, &position),
+                (true, true) => self.discard_tombstones(&position),
                 (false, false) => self.sweep.record_row(0),
                 _ => {}
             }
@@ -207,14 +205,12 @@ impl ObjectMachine {
     /// Makes the later versions of the stripe exceed `revision`. Each recreation of a bucket adds the shard's counter
     /// to its base, so raising that counter would use up the versions of other names.
     pub(crate) fn raise_stripe_counter(&mut self, evaluation: &Evaluation<'_>, revision: u64) {
-        let &Evaluation { context, position, write, .. } = evaluation;
+        let &Evaluation { position, write, .. } = evaluation;
         let increment = revision.saturating_sub(write.version_base + self.compute_stripe_counter(position));
-        if context.cluster_version < VERSION_6 {
-            self.version_counter += increment;
-        } else if increment > 0 {
+        if increment > 0 {
             let mut state = self.buckets.retention.get_state(position);
             state.usage.version_offset = revision - write.version_base - self.version_counter;
-            self.set_stripe_state(context, position, state);
+            self.set_stripe_state(position, state);
         }
     }
 
@@ -222,27 +218,27 @@ impl ObjectMachine {
         if evaluation.write.version_base < IMPORTED_LOCATIONS_VERSION {
             let mut state = self.buckets.retention.get_state(evaluation.position);
             state.usage.has_foreign_locations = true;
-            self.set_stripe_state(evaluation.context, evaluation.position, state);
+            self.set_stripe_state(evaluation.position, state);
         }
     }
 
-    fn set_stripe_state(&mut self, context: &MachineContext<'_>, position: &Position, state: StripeState) {
+    fn set_stripe_state(&mut self, position: &Position, state: StripeState) {
         if self.buckets.retention.0.insert(get_stripe_prefix(position), state).unwrap_or_default() != state {
             let stripe_start = Position(position.0.slice(..STRIPE_PREFIX_BYTES));
-            self.write_retention_row(context, &stripe_start.max(self.range.start.clone()));
+            self.write_retention_row(&stripe_start.max(self.range.start.clone()));
         }
     }
 
     /// Stores the state of a stripe, if it has any, for the part of it that begins at `start`.
-    pub(crate) fn write_retention_row(&mut self, context: &MachineContext<'_>, start: &Position) {
+    pub(crate) fn write_retention_row(&mut self, start: &Position) {
         let Some((stripe, state)) = self.buckets.retention.0.get_key_value(&get_stripe_prefix(start)) else {
             return;
         };
         let bounds = if state.is_discarded { CollectedBounds::ALL } else { CollectedBounds::EMPTY };
         let mut value = codec::encode_stored(&(stripe, bounds));
-        if context.cluster_version >= VERSION_6 {
-            codec::encode_stored_into(&state.usage, &mut value);
-        }
+
+        codec::encode_stored_into(&state.usage, &mut value);
+
         let mut key = encode_position_key(BUCKET_FAMILY, start);
         key.push(ROW_KEY_SUFFIX);
         self.pipeline.open_proposal().1.put_row(&key, &value);

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-use zonemeta_protocol::{HexBytes, Location, Position, Timestamp, Uuid, VERSION_6, WriteOutcome, codec};
+use zonemeta_protocol::{HexBytes, Location, Position, Timestamp, Uuid, WriteOutcome, codec};
 use zonemeta_replication::MachineContext;
 use zonemeta_storage::{RowReader, StorageResult};
 
@@ -85,10 +85,6 @@ impl ObjectMachine {
         uuid: Uuid,
         locations: &[Location],
     ) {
-        if context.cluster_version < VERSION_6 {
-            // A leader of 0.2.0 would ignore the tombstone, and import the collected bytes.
-            return self.discard_tombstones(context, position);
-        }
         let fingerprints = (locations.len() <= MAX_FINGERPRINT_COUNT)
             .then(|| locations.iter().map(compute_fingerprint).collect());
         self.write_tombstone(context, position, uuid.as_u128(), ImportTombstone::Garbage { fingerprints });

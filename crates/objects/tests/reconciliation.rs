@@ -62,16 +62,6 @@ fn serve_nothing_after_recovery_until_reconciliation_of_own_era() {
 }
 
 #[test]
-fn serve_without_reconciliation_before_version_6() {
-    let mut shard = Shard::new();
-    shard.cluster_version = VERSION_6 - 1;
-    recover_shard(&mut shard);
-    shard.put_object("key", &[]);
-    shard.run_ticks(2);
-    assert_eq!(shard.operations, []);
-}
-
-#[test]
 fn reject_bucket_whose_tombstone_was_lost_and_keep_its_outcomes() {
     let mut shard = Shard::new();
     let (uuid, version) = shard.put_object("key", &[]);
@@ -274,17 +264,6 @@ fn reject_reads_of_reappeared_record_until_deletion_is_decided() {
     }
 }
 
-/// The recovery has lost the end of an aborted deletion, and no reconciliation repeats it.
-#[test]
-fn serve_reads_behind_stale_fence_before_version_6() {
-    let mut shard = Shard::new();
-    shard.cluster_version = VERSION_6 - 1;
-    shard.put_object("key", &[]);
-    shard.execute_request(build_state_change(1, Fenced)).unwrap();
-    recover_shard(&mut shard);
-    shard.execute_request(build_get("key")).unwrap();
-}
-
 #[test]
 fn assign_revisions_above_import_that_replaced_relocated_record_after_recovery() {
     let mut shard = Shard::new();
@@ -393,15 +372,10 @@ fn assign_versions_above_those_of_old_shard_after_restart_without_rows() {
 /// Below cluster version 6, an import raises the counter of the whole shard.
 fn check_recovered_versions_after_import_of_previous_release(catalog_era: u64) {
     let mut shard = Shard::new();
-    shard.cluster_version = VERSION_6 - 1;
-    let (version, modified_at) = (limits::MAX_IMPORTED_COUNTER, Timestamp(START_MS));
-    let record = Record { version, revision: version, modified_at, content: ObjectContent::default() };
-    let import =
-        Mutation::Import(Box::new(ImportedVersion { record, restore_deleted: true, ..Default::default() }));
-    let uuid = shard.generate_uuid();
-    let mut previous_version =
-        get_version(shard.execute_request(build_write("key", uuid, Condition::None, import)));
-    shard.cluster_version = VERSION_6;
+    shard.put_object("key", &[]);
+    let mut previous_version = limits::MAX_IMPORTED_COUNTER;
+    let (_, other_fields) = codec::decode_prefix::<u64>(&shard.machine_state).unwrap();
+    shard.machine_state = [&codec::encode(&previous_version), other_fields].concat().into();
     for shard_era in 1..=2 {
         shard.machine_state = zonemeta_objects::skip_lost_values(&shard.machine_state, 1).unwrap().into();
         recover_shard(&mut shard);

@@ -270,7 +270,8 @@ fn refuse_a_version_that_may_have_been_collected_before_the_upgrade() {
     let refusal = build_answer(WriteOutcome::Failed(WriteFailure::MayBeCollected));
     assert_eq!(import_version("a", legacy_version, START_MS, false), refusal);
     assert_eq!(get_version(import_version("a", legacy_version, START_MS, true)), legacy_version);
-    assert_eq!(get_version(import_version("b", new_version, START_MS, false)), new_version);
+    // That format left no tombstone, so a later version may name collected bytes too.
+    assert_eq!(import_version("b", new_version, START_MS, false), refusal);
     assert_eq!(
         get_version(import_version("c", legacy_version, START_MS + RETENTION_MS, false)),
         legacy_version

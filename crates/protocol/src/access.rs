@@ -47,7 +47,7 @@ impl RequestBody {
             | RequestBody::RecoverReplicaWithDeletions(..)
             | RequestBody::RecoverOldRows(_)
             | RequestBody::AnnounceNodes(_)
-            | RequestBody::WaiveNode { .. }
+            | RequestBody::Retired
             | RequestBody::WaiveOutage { .. } => Access::Administer,
             RequestBody::ExchangeRegistry(_) => Access::Coordinate,
             RequestBody::Shard(_, request) => request.get_access(),
@@ -96,7 +96,7 @@ impl ControlRequest {
             | ControlRequest::BeginDeletion { .. }
             | ControlRequest::DecideDeletion { .. }
             | ControlRequest::FinishDeletion { .. }
-            | ControlRequest::AbortLostDeletions { .. }
+            | ControlRequest::Retired
             | ControlRequest::PurgeBucket { .. } => Access::Administer,
             ControlRequest::Placement(request) => match **request {
                 PlacementRequest::GetStatus { change: None }
@@ -104,7 +104,7 @@ impl ControlRequest {
                 | PlacementRequest::ListRemovedAddresses
                 | PlacementRequest::ListArbiterNeeds => Access::Read,
                 PlacementRequest::GetStatus { change: Some(_) } => Access::Inspect,
-                PlacementRequest::ChangeCluster(_)
+                PlacementRequest::Retired
                 | PlacementRequest::ChangeClusterOnce { .. }
                 | PlacementRequest::SplitShard { .. } => Access::Administer,
                 PlacementRequest::Report(_) | PlacementRequest::ReportArbiters { .. } => Access::Coordinate,

@@ -8,33 +8,30 @@ use crate::{
     Operation, PlannedChange, Reply, ShardDescriptor, ShardId, TrafficSummary,
 };
 
-/// Below cluster version 6, each [`PlacementResponse::ChangeCount`] is at least this, and expires with its leader's term.
-pub const MIN_UNSTORED_CHANGE_COUNT: u64 = 1 << 63;
-
 /// The controller's requests about nodes and shards. Each is idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "`ControlRequest` boxes it")]
 pub enum PlacementRequest {
     /// Returns `Status`, as it would be after `change`. Changes nothing.
     GetStatus { change: Option<ClusterChange> },
-    /// Returns `Status`. A delayed copy can undo a later change, so it is only for nodes and proxies below version 6.
-    ChangeCluster(ClusterChange),
+    /// Reserves an index of the positional encoding.
+    Retired,
     /// Returns `Split`. The caller repeats it until the split is complete.
     SplitShard { bucket: String, key: String },
     /// Returns `Directives`.
     Report(LoadReport),
-    /// Returns `ChangeCount`. Requires nodes that support [`crate::VERSION_6`].
+    /// Returns `ChangeCount`.
     GetChangeCount,
     /// If `change_count` is current, increments it, applies `change` and returns `Status`. Otherwise it has no effect,
     /// and returns `Status` if a copy with the same random `token` has used `change_count`, `ChangeCount` if another
-    /// request has, or else `ChangeExpired`. Requires nodes that support [`crate::VERSION_6`].
+    /// request has, or else `ChangeExpired`.
     ChangeClusterOnce { change_count: u64, token: u64, change: ClusterChange },
     /// Returns `Decommissions`. The suspended links of `node_id` need `arbiter_ids`, to confirm or to revoke. A node repeats
-    /// it every second while it has such links, or while a decommission is pending. Requires [`crate::VERSION_6`].
+    /// it every second while it has such links, or while a decommission is pending.
     ReportArbiters { node_id: NodeId, arbiter_ids: Vec<NodeId> },
-    /// Returns `ArbiterNeeds`. Requires [`crate::VERSION_6`].
+    /// Returns `ArbiterNeeds`.
     ListArbiterNeeds,
-    /// Returns `RemovedAddresses`. Requires [`crate::VERSION_6`].
+    /// Returns `RemovedAddresses`.
     ListRemovedAddresses,
 }
 
@@ -55,15 +52,13 @@ pub enum PlacementResponse {
     Status(PlacementStatus),
     Split(SplitProgress),
     Directives(Directives),
-    /// Increases with each executed [`PlacementRequest::ChangeClusterOnce`], and with each recovery. Since version 6.
+    /// Increases with each executed [`PlacementRequest::ChangeClusterOnce`], and with each recovery.
     ChangeCount(u64),
-    /// The controller no longer knows which request has used the `change_count`. Since version 6.
+    /// The controller no longer knows which request has used the `change_count`.
     ChangeExpired,
-    /// Since version 6.
     Decommissions(Decommissions),
-    /// Since version 6.
     ArbiterNeeds(Vec<ArbiterNeed>),
-    /// Of decommissioned nodes. It can lack a node that was both added and removed before version 6. Since version 6.
+    /// Of decommissioned nodes. It can lack a node that was both added and removed before version 6.
     RemovedAddresses(Vec<String>),
 }
 

@@ -183,19 +183,16 @@ pub enum ControlRequest {
     /// `uuid` among its fences.
     FenceRequest { name: String, entry_version: u64, uuid: Uuid },
     /// Returns `Done`. `catalog_era` is that of the shard's committed [`crate::Reconciliation`], or `None` if
-    /// it has had none since its recovery. Since version 6.
+    /// it has had none since its recovery.
     ReportReconciliation { descriptor: Box<crate::ShardDescriptor>, catalog_era: Option<u64> },
     /// Returns `Done`. The node's voters of `shard_ids` have damaged rows that another voter may have. A worker repeats
-    /// it every second until they are repaired. Before [`crate::VERSION_6`], no node relays it, and a client sends it
-    /// only to a node that supports that version.
+    /// it every second until they are repaired.
     ReportDamage { node_id: crate::NodeId, shard_ids: Vec<crate::ShardId> },
     /// Returns `Done`. The node has memory for `max_name_count` bucket names. It repeats this with each measurement
-    /// while its catalog has half as many. Requires [`crate::VERSION_6`].
+    /// while its catalog has half as many.
     ReportCatalogLimit { node_id: crate::NodeId, max_name_count: u64 },
-    /// Returns `Entry`. Marks the attempts up to `lost_attempt`, which a recovery of the controller has lost, as aborted.
-    /// Has no effect unless `last_attempt` is the latest attempt of `bucket_id` and is finished. Every node must support
-    /// [`crate::VERSION_6`].
-    AbortLostDeletions { name: String, bucket_id: BucketId, last_attempt: u64, lost_attempt: u64 },
+    /// Reserves an index of the positional encoding.
+    Retired,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,6 +200,5 @@ pub enum ControlResponse {
     Entry(CatalogEntry),
     Entries(Vec<CatalogEntry>),
     Placement(PlacementResponse),
-    /// Since version 6.
     Done,
 }

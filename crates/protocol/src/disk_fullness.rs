@@ -13,10 +13,9 @@ pub enum DiskFullness {
     Full,
     /// There is room only for acknowledgements of garbage. A delete would first copy its locations to a garbage row.
     Exhausted,
-    /// `Full` while the disk holds abandoned data. Requires [`crate::VERSION_6`].
+    /// `Full` while the disk holds abandoned data.
     FullDuringRepair,
-    /// `Exhausted` while the disk holds abandoned data, or since it had no room for what a voter has missed. Requires
-    /// [`crate::VERSION_6`].
+    /// `Exhausted` while the disk holds abandoned data, or since it had no room for what a voter has missed.
     ExhaustedDuringRepair,
 }
 

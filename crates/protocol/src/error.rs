@@ -75,6 +75,12 @@ impl Error {
         Error { code, message: message.into(), retry_after_ms: None, request_id: None }
     }
 
+    pub fn from_retired_request() -> Error {
+        Error::invalid_argument(
+            "the request belongs to an earlier wire version; upgrade the program that sent it",
+        )
+    }
+
     pub fn invalid_argument(message: impl Into<String>) -> Error {
         Error::new(ErrorCode::InvalidArgument, message)
     }

@@ -94,8 +94,7 @@ pub struct OldRowsOrder {
     pub deletions: Vec<BucketDeletion>,
 }
 
-/// A deletion attempt, and the state that the catalog requires of the bucket's shards. Below cluster version 6, no
-/// reconciliation restores a fence or a tombstone that the survivor lacks, so its order carries them.
+/// Only orders of cluster version 5 had any.
 pub type BucketDeletion = (BucketLayout, u64, BucketState);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

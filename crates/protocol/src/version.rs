@@ -10,13 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterId, Error, NodeId};
 
-/// The first version that release 0.2.0 cannot read.
-pub const VERSION_6: u32 = 6;
 /// The newest version of client messages, peer messages, heartbeats and log entries that this build understands, and the
 /// version of a new cluster.
 pub const WIRE_VERSION: u32 = 7;
 /// The oldest version that this build works with.
-pub const MIN_WIRE_VERSION: u32 = 5;
+pub const MIN_WIRE_VERSION: u32 = 6;
 pub const SUPPORTED_VERSIONS: RangeInclusive<u32> = MIN_WIRE_VERSION..=WIRE_VERSION;
 
 /// What a program may use only from some version on. Code tests a feature, never a version's number.
@@ -75,6 +73,11 @@ impl Hello {
     #[inline]
     pub fn reads_tagged_messages(&self) -> bool {
         Feature::TaggedMessages.is_enabled(self.wire_version)
+    }
+
+    /// Whether the sender is a node that runs at a cluster version below [`MIN_WIRE_VERSION`].
+    pub fn is_unmigrated_member(&self) -> bool {
+        self.node_id.is_some() && self.cluster_id.is_some() && self.cluster_version < MIN_WIRE_VERSION
     }
 
     /// Returns the versions that the sender can use with the sender of `other`.

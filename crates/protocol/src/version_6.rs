@@ -133,7 +133,7 @@ fn has_control_request(request: &ControlRequest) -> bool {
 
 fn has_placement_request(request: &PlacementRequest) -> bool {
     use PlacementRequest::*;
-    matches!(request, GetStatus { .. } | ChangeCluster(_) | SplitShard { .. } | Report(_) | GetChangeCount)
+    matches!(request, GetStatus { .. } | SplitShard { .. } | Report(_) | GetChangeCount)
         || matches!(
             request,
             ChangeClusterOnce { .. } | ReportArbiters { .. } | ListArbiterNeeds | ListRemovedAddresses

@@ -53,11 +53,8 @@ pub enum RequestBody {
     RecoverReplica(Box<RecoveryOrder>),
     /// From a node: its map without shards. Returns `Map`: the receiver's, likewise.
     ExchangeRegistry(Arc<ClusterMap>),
-    /// Returns `Done`. The receiver stops waiting for `node_id` to rule out a lost write. A delayed copy does so in a
-    /// later outage too, so it is only for nodes and proxies of 0.2.0.
-    WaiveNode {
-        node_id: NodeId,
-    },
+    /// Reserves an index of the positional encoding.
+    Retired,
     /// Returns `CachedBuckets`: up to 1,000 entries of the node's copy of the catalog, by name. Fewer mark its end.
     ListCachedBuckets {
         start_after: String,
@@ -69,23 +66,23 @@ pub enum RequestBody {
     },
     /// For a proxy. Returns `Executed`, or the node's `Record` for `GetObject`.
     Execute(crate::EncodedOperation),
-    /// Returns `RecoveryStarted`, or `Done` without `other_voters`. Since version 6.
+    /// Returns `RecoveryStarted`, or `Done` without `other_voters`.
     RecoverOldRows(Box<crate::OldRowsOrder>),
-    /// Returns `OutageId`. Since version 6.
+    /// Returns `OutageId`.
     GetOutageId {
         node_id: NodeId,
     },
-    /// Like `WaiveNode`, but only while `outage_id` is current. Since version 6.
+    /// Returns `Done`. If `outage_id` is current, the receiver stops waiting for `node_id` to rule out a lost write.
     WaiveOutage {
         node_id: NodeId,
         outage_id: u64,
     },
-    /// Returns `ClusterVersion`. Since version 6.
+    /// Returns `ClusterVersion`.
     GetClusterVersion,
-    /// Like `RecoverReplica`. The shard has these states before it serves. Since version 6.
+    /// Like `RecoverReplica`. The list must be empty.
     RecoverReplicaWithDeletions(Box<RecoveryOrder>, Vec<crate::BucketDeletion>),
     /// Returns `Map`: the receiver's registry, which gets these nodes shortly afterwards. Refused while the receiver
-    /// reaches the controller. Since version 6.
+    /// reaches the controller.
     AnnounceNodes(Vec<crate::NodeInfo>),
 }
 
@@ -192,9 +189,8 @@ pub enum Reply {
     /// A proxy's answer to `GetMap`: the client sends every operation as `Execute`.
     Proxy,
     Executed(Box<Result<crate::Output, crate::Error>>),
-    /// Changes when the receiver hears from the requested node, or restarts. Since version 6.
+    /// Changes when the receiver hears from the requested node, or restarts.
     OutageId(u64),
-    /// Since version 6.
     ClusterVersion(u32),
 }
 

@@ -4,7 +4,7 @@
 //! is released only after the engine has flushed it. A standby also drops archived entries from memory, and a tail
 //! does at its memory limit.
 
-use zonemeta_protocol::{VERSION_6, codec};
+use zonemeta_protocol::codec;
 use zonemeta_storage::{
     Engine, KeySpan, ScanStep, StorageError, StorageResult, WriteBatchBuilder, subtract_spans,
 };
@@ -71,10 +71,7 @@ impl EntryArchive {
         let added =
             EntryArchive { base_index: self.last_index.max(released_index), last_index: commit_index };
         let min_bytes = context.settings.snapshot_chunk_bytes / MIN_SIZE_DIVISOR;
-        if !added.is_empty()
-            && context.cluster_version >= VERSION_6
-            && log.exceeds_size(added.base_index + 1..commit_index + 1, min_bytes)
-        {
+        if !added.is_empty() && log.exceeds_size(added.base_index + 1..commit_index + 1, min_bytes) {
             added.put_rows(key, log, &added.build_span(key), &mut builder);
             *self = if self.is_empty() { added } else { EntryArchive { last_index: commit_index, ..*self } };
         }

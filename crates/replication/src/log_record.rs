@@ -63,7 +63,7 @@ pub enum LogRecord {
     /// Follows a replica's checkpoint at an archived entry with this index. The header has the membership as of that entry.
     ArchivedMembership(u64, ArchivedHeader),
     /// During the suspension, each replica had seen its peer's voter without a tail in that term, and granted it none
-    /// since. Requires [`zonemeta_protocol::VERSION_6`].
+    /// since.
     CompleteVoters(Vec<CompleteVoter>),
 }
 

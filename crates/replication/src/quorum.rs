@@ -147,34 +147,6 @@ impl Membership {
             .expect("each half has a voter with a whole vote")
     }
 
-    /// Like [`Membership::find_quorum_value`]. With `needs_both_standbys`, the absent voter does not count.
-    pub fn find_leader_quorum_value<T: Ord + Copy + Default>(
-        &self,
-        needs_both_standbys: bool,
-        get_value: impl Fn(&Member) -> T,
-    ) -> T {
-        if self.standbys.is_empty() {
-            return self.find_voter_majority_value(get_value);
-        }
-        let find_value = |rule: QuorumRule| {
-            rule.find_value(|member| {
-                if needs_both_standbys && rule.is_absent(member.id) {
-                    T::default()
-                } else {
-                    get_value(member)
-                }
-            })
-        };
-        self.iter_quorum_rules().map(find_value).min().expect("each half has a rule")
-    }
-
-    /// Whether the rollback check of a standby can end without `leader`. It does not wait for the absent voter, and may not
-    /// know an incoming one.
-    pub fn is_unknown_to_standbys(&self, leader: ReplicaId) -> bool {
-        let is_incoming = self.find_role(Role::Incoming).is_some_and(|voter| voter.id == leader);
-        self.are_standbys_voting() && (is_incoming || self.is_absent(leader))
-    }
-
     /// Whether `id` is the voter that shares its vote with the standbys.
     pub fn is_absent(&self, id: ReplicaId) -> bool {
         self.iter_quorum_rules().any(|rule| rule.is_absent(id))
@@ -245,30 +217,6 @@ mod tests {
                 assert!(!quorums.contains(&zone));
                 assert!(quorums.contains(&(0b111_111 ^ zone)));
             }
-        }
-    }
-
-    #[test]
-    fn quorum_of_absent_leader_remains_one_without_either_standby() {
-        let (mut membership, disk_id) = (Membership::default(), DiskId::default());
-        let [_, _, absent] = [0, 1, 2].map(|id| membership.add_member(NodeId(id), disk_id, Role::Voter));
-        membership.apply_change(MembershipChange::AddStandbys {
-            absent,
-            nodes: [3, 4].map(|id| (NodeId(id), disk_id)),
-        });
-        membership.apply_change(MembershipChange::SetStandbyPhase(StandbyPhase::Voting));
-        let is_counted = |&nodes: &u8| {
-            membership.find_leader_quorum_value(true, |member| nodes >> member.id.get_node_id().0 & 1 == 1)
-        };
-        let counted: Vec<u8> =
-            (0..1 << NODE_COUNT).filter(|nodes| nodes & 0b100 != 0).filter(is_counted).collect();
-        assert!(counted.contains(&0b011_101));
-        for (nodes, standby) in counted.into_iter().flat_map(|nodes| [(nodes, 0b001_000), (nodes, 0b010_000)])
-        {
-            assert!(
-                list_quorums(&membership).contains(&(nodes & !standby)),
-                "{nodes:06b} needs {standby:06b}"
-            );
         }
     }
 

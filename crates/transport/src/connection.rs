@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
-use zonemeta_protocol::{ClusterId, Hello, SUPPORTED_VERSIONS, codec};
+use zonemeta_protocol::{Hello, SUPPORTED_VERSIONS, codec};
 
 use crate::connector::{connect_addresses, record_handshake};
 use crate::frame_buffer::FrameBuffer;
@@ -25,8 +25,6 @@ use crate::{
 
 const MAX_HELLO_BYTES: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A proxy sends its `Hello` unprompted after this long, because a caller may read before it sends.
-const CALLER_HELLO_TIMEOUT: Duration = Duration::from_secs(1);
 /// Keepalive probes close an idle connection whose remote host has vanished.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// Closes a connection whose remote end has stopped reading, or stopped answering probes. Connections outlast a
@@ -117,27 +115,6 @@ pub async fn accept(
     tls: Option<&TlsContext>,
 ) -> Result<Connection, TransportError> {
     run_accepting_handshake(socket, hello, tls).await.map(Handshake::into_connection)
-}
-
-/// Like [`accept`], for a proxy of `cluster_id`. Once any proxy has answered a client of 0.2.0, that client names cluster 0
-/// in each `Hello` and refuses every other. Its `Hello` is therefore read first, and the answer to it names no cluster.
-pub async fn accept_proxy_caller(
-    socket: TcpStream,
-    cluster_id: ClusterId,
-    tls: Option<&TlsContext>,
-) -> Result<Connection, TransportError> {
-    let mut socket = authenticate_accepted_socket(socket, tls).await?;
-    let exchange = async {
-        match &mut socket {
-            Socket::Tcp(socket) => read_and_answer_hello(socket, cluster_id).await,
-            Socket::Tls(stream, _) => read_and_answer_hello(stream, cluster_id).await,
-        }
-    };
-    let (hello, remote_hello, mut buffer) =
-        run_with_timeout("the handshake", HANDSHAKE_TIMEOUT, exchange).await?;
-    validate_hello(&hello, &remote_hello, socket.get_identity())?;
-    buffer.max_frame_bytes = MAX_REQUEST_BYTES;
-    Ok(Handshake { socket, buffer, remote_hello }.into_connection())
 }
 
 /// Like [`accept`], but the result is not bound to the runtime.
@@ -353,27 +330,6 @@ async fn send_and_read_hello(
     Ok((read_hello(&mut reader).await?, reader.buffer))
 }
 
-/// Returns the local `Hello`, then the remote one. It also answers an invalid one, so that both sides can report that.
-async fn read_and_answer_hello(
-    mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    cluster_id: ClusterId,
-) -> Result<(Hello, Hello, FrameBuffer), TransportError> {
-    let mut reader = FrameReader::new(&mut stream, MAX_HELLO_BYTES);
-    let Ok(remote_hello) = tokio::time::timeout(CALLER_HELLO_TIMEOUT, read_hello(&mut reader)).await else {
-        let (hello, buffer) = (Hello::new(Some(cluster_id), None), reader.buffer);
-        send_hello(&mut stream, &hello).await?;
-        let mut reader = FrameReader::with_buffer(stream, buffer);
-        return Ok((hello, read_hello(&mut reader).await?, reader.buffer));
-    };
-    let buffer = reader.buffer;
-    let is_old_client = remote_hello.as_ref().is_ok_and(|remote| remote.cluster_id == Some(ClusterId(0)));
-    let hello = Hello::new((!is_old_client).then_some(cluster_id), None);
-    let send_result = send_hello(&mut stream, &hello).await;
-    let remote_hello = remote_hello?;
-    send_result?;
-    Ok((hello, remote_hello, buffer))
-}
-
 async fn send_hello(stream: &mut (impl AsyncWrite + Unpin), hello: &Hello) -> io::Result<()> {
     let mut frame = Vec::new();
     encode_frame(hello, &mut frame);
@@ -403,6 +359,13 @@ fn validate_hello(local: &Hello, remote: &Hello, identity: Option<Identity>) -> 
         (local.get_usable_versions(remote), remote.get_usable_versions(local));
     if local_versions.start().max(remote_versions.start()) > local_versions.end().min(remote_versions.end()) {
         return Err(TransportError::WireVersion(format!("{remote_versions:?}; expected {local_versions:?}")));
+    }
+    // It would adopt this node's version without migrating its data.
+    if local.node_id.is_some() && remote.is_unmigrated_member() {
+        return Err(TransportError::WireVersion(format!(
+            "{} for its cluster; expected {local_versions:?}",
+            remote.cluster_version
+        )));
     }
     if let (Some(local), Some(remote)) = (local.cluster_id, remote.cluster_id)
         && local != remote

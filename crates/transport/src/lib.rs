@@ -22,8 +22,8 @@ mod tls;
 
 pub use clock::{PreciseTimer, read_clocks, read_monotonic_clock};
 pub use connection::{
-    Connection, DialOptions, ReadHalf, Stream, WriteHalf, accept, accept_frame_socket, accept_proxy_caller,
-    accept_stream, dial, dial_frame_socket, dial_stream,
+    Connection, DialOptions, ReadHalf, Stream, WriteHalf, accept, accept_frame_socket, accept_stream, dial,
+    dial_frame_socket, dial_stream,
 };
 pub use connector::{connect_addresses, demote_address};
 pub use error::TransportError;

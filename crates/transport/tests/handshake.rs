@@ -3,10 +3,7 @@
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use zonemeta_protocol::{ClusterId, Hello, NodeId, WIRE_VERSION};
-use zonemeta_transport::{
-    Connection, DialOptions, FrameReader, Role, TransportError, accept, accept_proxy_caller, dial,
-    encode_frame,
-};
+use zonemeta_transport::{Connection, DialOptions, Role, TransportError, accept, dial};
 
 type ConnectionResult = Result<Connection, TransportError>;
 
@@ -68,6 +65,7 @@ async fn connect_to_newer_build_while_version_ranges_overlap() {
     for (local, min_wire_version, cluster_version, is_compatible) in [
         (&node, WIRE_VERSION, WIRE_VERSION, true),
         (&node, WIRE_VERSION, next, false),
+        (&node, 5, 5, false),
         (&client, WIRE_VERSION, next, true),
         (&client, next, next, false),
     ] {
@@ -90,21 +88,4 @@ async fn time_out_a_silent_dialer() {
     let (_socket, accepted) = open_socket_pair().await;
     tokio::time::pause();
     assert!(matches!(accept(accepted, &build_hello(None), None).await, Err(TransportError::Timeout { .. })));
-}
-
-#[tokio::test]
-async fn send_hello_of_proxy_to_caller_that_reads_first() {
-    let (socket, accepted) = open_socket_pair().await;
-    let read_and_repeat_hello = async {
-        let (read_half, mut write_half) = socket.into_split();
-        let hello: Hello = FrameReader::new(read_half, 256).read_message().await.unwrap();
-        let mut frame = Vec::new();
-        encode_frame(&hello, &mut frame);
-        write_half.write_all(&frame).await.unwrap();
-        hello
-    };
-    let (hello, connection) =
-        tokio::join!(read_and_repeat_hello, accept_proxy_caller(accepted, ClusterId(7), None));
-    assert_eq!(hello, Hello::new(Some(ClusterId(7)), None));
-    assert_eq!(connection.unwrap().remote_hello, hello);
 }

@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::mpsc;
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
-    BucketInfo, Error, ErrorCode, ListObjects, ListVersions, ObjectVersion, Timestamp, VERSION_6,
-    VersionPage, compute_export_floor,
+    BucketInfo, Error, ErrorCode, ListObjects, ListVersions, ObjectVersion, Timestamp, VersionPage,
+    compute_export_floor,
 };
 use zonemeta_storage::OsFileSystem;
 
@@ -71,10 +71,7 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
         (Some(file), header, start)
     } else {
         let started_at = Timestamp(jiff::Timestamp::now().as_millisecond() as u64);
-        // Until `admin upgrade`, the cluster can return to a release that reads only the older format.
-        let is_upgraded = client.get_placement(None).await?.cluster_version >= VERSION_6;
-        let format_version = if is_upgraded { FORMAT_VERSION } else { MIN_FORMAT_VERSION };
-        let header = Header { format_version, started_at, buckets: arguments.buckets };
+        let header = Header { format_version: FORMAT_VERSION, started_at, buckets: arguments.buckets };
         sender.send(vec![Line::Header(header.clone())]).await?;
         (create_file(&arguments.file)?, header, ResumePoint::default())
     };

@@ -4,9 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use zonemeta_client::{Client, Options};
-use zonemeta_protocol::{
-    BucketLayout, CatalogEntry, Error, ErrorCode, HexBytes, Position, PositionRange, VERSION_6,
-};
+use zonemeta_protocol::{BucketLayout, CatalogEntry, Error, ErrorCode, HexBytes, Position, PositionRange};
 
 use super::format::{Bucket, encode_creation_token};
 use crate::catalog::fetch_entry;
@@ -53,17 +51,11 @@ enum BucketAction {
 
 /// The catalog does not record which files were imported into a bucket. One with another token than `exported_token`
 /// may therefore be a successor that must stay without the file's objects, or a copy that has lost them.
-fn choose_action(
-    entry: &CatalogEntry,
-    exported_token: Option<&HexBytes>,
-    is_forced: bool,
-    is_upgraded: bool,
-) -> BucketAction {
+fn choose_action(entry: &CatalogEntry, exported_token: Option<&HexBytes>, is_forced: bool) -> BucketAction {
     let is_exported = |bucket| exported_token == Some(&encode_creation_token(bucket));
-    // A recovery of the controller can lose a bucket that was never deleted. Entries enter its era only from cluster
-    // version 6 on.
+    // A recovery of the controller can lose a bucket that was never deleted.
     let is_deleted = entry.deleted.iter().any(is_exported)
-        || (is_upgraded && entry.get_era() == 0 && entry.get_max_deleted_version() > 0);
+        || (entry.get_era() == 0 && entry.get_max_deleted_version() > 0);
     match &entry.current {
         Some(bucket) if is_forced || is_exported(bucket) => {
             BucketAction::Restore { layout: bucket.layout, creation_token: bucket.creation_token }
@@ -77,7 +69,6 @@ pub struct RangeFilter {
     client: Client,
     options: Options,
     arguments: RangeArguments,
-    is_upgraded: bool,
     /// The `creation_token` of each `bucket` line.
     exported_tokens: HashMap<String, Option<HexBytes>>,
     actions: HashMap<String, BucketAction>,
@@ -96,7 +87,6 @@ impl RangeFilter {
             return Ok(None);
         }
         Ok(Some(RangeFilter {
-            is_upgraded: client.get_placement(None).await?.cluster_version >= VERSION_6,
             client,
             options,
             arguments,
@@ -145,7 +135,7 @@ impl RangeFilter {
         }
         let entry = fetch_entry(&self.client, self.options, bucket.to_owned()).await?;
         let is_forced = self.arguments.restored_buckets.contains(&entry.name);
-        let action = choose_action(&entry, self.get_exported_token(bucket), is_forced, self.is_upgraded);
+        let action = choose_action(&entry, self.get_exported_token(bucket), is_forced);
         if action == BucketAction::Skip {
             print_notice(format_args!("Ignoring bucket {bucket:?}: it was deleted."));
         }
@@ -201,14 +191,13 @@ mod tests {
         let bucket = BucketInfo::new(LAYOUT, Timestamp(0), 7);
         let token = encode_creation_token(&bucket);
         let mut entry = CatalogEntry::default();
-        assert_eq!(choose_action(&entry, Some(&token), false, true), BucketAction::Refuse(None));
+        assert_eq!(choose_action(&entry, Some(&token), false), BucketAction::Refuse(None));
         entry.purged.max_version = 1;
-        assert_eq!(choose_action(&entry, Some(&token), false, true), BucketAction::Skip);
-        assert_eq!(choose_action(&entry, Some(&token), false, false), BucketAction::Refuse(None));
+        assert_eq!(choose_action(&entry, Some(&token), false), BucketAction::Skip);
         entry.version = CONTROLLER_COUNTS_PER_ERA;
-        assert_eq!(choose_action(&entry, Some(&token), false, true), BucketAction::Refuse(None));
+        assert_eq!(choose_action(&entry, Some(&token), false), BucketAction::Refuse(None));
         entry.deleted.push(bucket);
-        assert_eq!(choose_action(&entry, Some(&token), false, true), BucketAction::Skip);
-        assert_eq!(choose_action(&entry, Some(&token), true, true), BucketAction::Refuse(None));
+        assert_eq!(choose_action(&entry, Some(&token), false), BucketAction::Skip);
+        assert_eq!(choose_action(&entry, Some(&token), true), BucketAction::Refuse(None));
     }
 }

@@ -1,30 +1,26 @@
 //! `zonemeta admin recover`: gives a shard that has lost its quorum for good a new one.
 
 mod announcement;
-mod fences;
 mod registration;
 mod report;
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, future, stream};
-use tokio::sync::OnceCell;
 use zonemeta_client::Options;
 use zonemeta_client::recovery::{
-    RecoveryDecision, RecoveryPlan, RecoveryPlanner, build_reconciliation_probe, fetch_whole_map, send_waiver,
+    RecoveryDecision, RecoveryPlanner, build_reconciliation_probe, fetch_whole_map, send_waiver,
 };
 use zonemeta_protocol::{
-    BucketDeletion, ClusterMap, Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, NodeInfo, Operation, Output,
-    Position, Reply, RequestBody, ShardDescriptor, ShardId, VERSION_6,
+    ClusterMap, Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, NodeInfo, Operation, Output, Position, Reply,
+    RequestBody, ShardDescriptor, ShardId,
 };
 
 use self::report::{Outcome, ShardReport};
 use crate::output::print_notice;
 use crate::session::Session;
-use crate::status::format_node_ids;
 
 /// A recovered shard serves once a second zone has its snapshot. The command waits this long for that.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -35,11 +31,6 @@ const RECONCILIATION_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCOVERY_TIME: Duration = Duration::from_secs(12);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_SHARD_COUNT: usize = 8;
-const UPGRADE_NOTICE: &str = "\
-The recovery is incomplete: at cluster version 5, shards still acknowledge writes to lost and deleted buckets from any
-process that has cached one. Before writes resume, run `zonemeta admin upgrade`, which needs every registered node.
-Otherwise stop all nodes, proxies and native clients, and then start them. That does not prevent versions from going
-backward in a bucket whose deletion and recreation the controller has lost.";
 
 type ShardDecision = (ShardId, Result<RecoveryDecision, String>);
 
@@ -64,13 +55,8 @@ struct ClusterPlan {
     decisions: Vec<ShardDecision>,
     /// The shards of earlier recoveries, unless the command names one.
     recovered_shards: Vec<(ShardId, Position)>,
-    /// False if no replica of the controller survives.
-    has_catalog: bool,
     nodes: Vec<NodeInfo>,
 }
-
-/// The catalog's deletions, which are read at most once.
-type DeletionCache = OnceCell<Result<Vec<BucketDeletion>, Error>>;
 
 pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> Result<()> {
     if !arguments.announce_node.is_empty() {
@@ -82,9 +68,8 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
         ));
         tokio::time::sleep(DISCOVERY_TIME).await;
     }
-    let ClusterPlan { decisions, recovered_shards, has_catalog, nodes } =
+    let ClusterPlan { decisions, recovered_shards, nodes } =
         plan_shards(session, arguments.shard.map(ShardId)).await?;
-    let needs_deletions = fetch_min_cluster_version(session, &decisions).await? < VERSION_6 && has_catalog;
     // All waivers come first. An order may need the controller, which may be waiting for a lost node.
     let prepare_shard = async |(shard_id, decision): ShardDecision| match decision {
         Ok(decision) if !arguments.dry_run => (shard_id, send_waivers(session, decision).await),
@@ -92,10 +77,9 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
     };
     let decisions: Vec<_> =
         stream::iter(decisions).map(prepare_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
-    let deletions = DeletionCache::new_with((!needs_deletions).then(|| Ok(Vec::new())));
     let finish_shard = async |(shard_id, decision): (_, Result<_, String>)| {
         let outcome = match decision {
-            Ok(decision) => execute_decision(session, decision, &deletions, arguments.dry_run)
+            Ok(decision) => execute_decision(session, decision, arguments.dry_run)
                 .await
                 .map_err(|error| error.to_string()),
             Err(error) => Err(error),
@@ -140,24 +124,6 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
         print_notice(format_args!(
             "The controller may lack nodes that have replicas ({error}). Repeat the command once it serves."
         ));
-    }
-    if (is_executed || (has_earlier_recovery && !arguments.dry_run))
-        && let Ok(status) = session.client.get_placement(None).await
-        && status.cluster_version < VERSION_6
-    {
-        print_notice(UPGRADE_NOTICE);
-        if !arguments.dry_run {
-            let removal = tokio::time::timeout(timeout, async {
-                let (_, controller_era) = fetch_eras(session).await?;
-                fences::remove_stale_fences(&session.client, controller_era > 0).await
-            });
-            if let Err(error) = removal.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-                print_notice(format_args!(
-                    "Buckets whose deletion once failed may refuse writes ({error:#}). Repeat the command without \
-                     --shard once every shard serves."
-                ));
-            }
-        }
     }
     let is_refused = |outcome: &Outcome| arguments.shard.is_some() && matches!(outcome, Outcome::HasQuorum);
     let failure_count =
@@ -229,37 +195,8 @@ async fn plan_shards(session: &Session, shard_id: Option<ShardId>) -> Result<Clu
     };
     let decisions =
         stream::iter(shard_ids).map(plan_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
-    let has_catalog =
-        !matches!(planner.plan_shard(ShardId::CONTROLLER).await, Ok(RecoveryDecision::NoSurvivor));
     let recovered_shards = if is_named { Vec::new() } else { planner.list_recovered_shards() };
-    Ok(ClusterPlan { decisions, recovered_shards, has_catalog, nodes: planner.get_map().nodes.clone() })
-}
-
-/// Returns the lowest cluster version among the survivors of object shards, and at most [`VERSION_6`]. Fails if one of them
-/// or the proxy runs 0.2.0, which cannot pass deletions to a recovered shard.
-async fn fetch_min_cluster_version(session: &Session, decisions: &[ShardDecision]) -> Result<u32> {
-    let survivor_ids =
-        BTreeSet::from_iter(decisions.iter().filter_map(|(shard_id, decision)| match decision {
-            Ok(RecoveryDecision::Recover(plan)) if *shard_id != ShardId::CONTROLLER => Some(plan.survivor),
-            _ => None,
-        }));
-    let calls = survivor_ids.iter().map(|&id| call_node(session, id, RequestBody::GetClusterVersion));
-    let (mut min_version, mut outdated_ids) = (VERSION_6, Vec::new());
-    for (&node_id, result) in survivor_ids.iter().zip(future::join_all(calls).await) {
-        match result {
-            Ok(Reply::ClusterVersion(version)) => min_version = min_version.min(version),
-            Ok(_) => bail!("node {node_id} sent a malformed reply to GetClusterVersion"),
-            Err(error) if error.code == ErrorCode::InvalidArgument => outdated_ids.push(node_id),
-            Err(error) => return Err(error).context(format!("node {node_id}")),
-        }
-    }
-    ensure!(
-        outdated_ids.is_empty(),
-        "nothing was changed: nodes {}, or the proxy if --endpoint is one, run 0.2.0, whose recovery can let a shard \
-         acknowledge writes to a deleted bucket. Restart them with this release, and repeat the command",
-        format_node_ids(&outdated_ids)
-    );
-    Ok(min_version)
+    Ok(ClusterPlan { decisions, recovered_shards, nodes: planner.get_map().nodes.clone() })
 }
 
 /// Returns `decision`, or the error of a waiver that its plan needs.
@@ -276,7 +213,6 @@ async fn send_waivers(session: &Session, decision: RecoveryDecision) -> Result<R
 async fn execute_decision(
     session: &Session,
     decision: RecoveryDecision,
-    deletions: &DeletionCache,
     is_dry_run: bool,
 ) -> Result<Outcome, Error> {
     let plan = match decision {
@@ -288,33 +224,9 @@ async fn execute_decision(
     if is_dry_run {
         return Ok(Outcome::Planned(summary));
     }
-    let deletions = fetch_deletions(session, &plan, deletions).await?;
-    call_node(session, plan.survivor, plan.build_order_request(deletions)).await?;
+    call_node(session, plan.survivor, plan.build_order_request()).await?;
     let is_serving = wait_for_service(session, plan.survivor, plan.order.shard_id).await;
     Ok(if is_serving { Outcome::Reconciling(summary) } else { Outcome::Copying(summary) })
-}
-
-/// Returns the deletions for the order of `plan`. This waits for the controller, whose recovery starts first.
-async fn fetch_deletions(
-    session: &Session,
-    plan: &RecoveryPlan,
-    cache: &DeletionCache,
-) -> Result<Vec<BucketDeletion>, Error> {
-    if plan.order.shard_id == ShardId::CONTROLLER {
-        return Ok(Vec::new());
-    }
-    let list_deletions = async || {
-        fences::list_deletions(&session.client, Options::with_timeout(SERVICE_TIMEOUT)).await.map_err(
-            |error| {
-                let message = format!(
-                    "cannot read the catalog's bucket deletions ({error:#}); recover the controller first, or \
-                     run `zonemeta admin waive` for the lost nodes if it has a quorum"
-                );
-                Error::new(ErrorCode::RetryLater, message)
-            },
-        )
-    };
-    cache.get_or_init(list_deletions).await.clone()
 }
 
 async fn wait_for_service(session: &Session, survivor: NodeId, shard_id: ShardId) -> bool {

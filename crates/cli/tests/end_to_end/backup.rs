@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use serde_json::{Value, json};
 
 use crate::cluster::{DevCluster, get_shared_cluster};
-use crate::compatibility::start_cluster_at_version_5;
+use crate::compatibility::start_migrated_cluster;
 use crate::http::get_array;
 use crate::process::{CommandOutput, PROGRAM, wait_until};
 use crate::proxy::Proxy;
@@ -394,25 +394,23 @@ fn refuse_to_continue_an_import_in_a_bucket_with_other_versioning() {
 }
 
 #[test]
-fn export_format_1_before_upgrade_and_require_decision_for_its_range() {
-    let cluster = start_cluster_at_version_5();
+fn require_decision_for_range_of_export_in_format_1() {
+    let cluster = start_migrated_cluster();
     cluster.wait_until_replicated();
     let (bucket, text) = export_deleted_key(&cluster);
-    assert!(text.contains(r#""format_version":1"#) && !text.contains("creation_token"), "{text}");
+    let convert_line = |line: &str| {
+        let mut value: serde_json::Value = serde_json::from_str(line).unwrap();
+        if let Some(header) = value.get_mut("header") {
+            *header = json!({ "format_version": 1, "started_at": header["started_at"], "buckets": header["buckets"] });
+        } else if let Some(serde_json::Value::Object(fields)) = value.get_mut("bucket") {
+            fields.remove("creation_token");
+        }
+        format!("{value}\n")
+    };
+    let text = String::from_iter(text.lines().map(convert_line));
     import_full_range(&cluster, &text, "").expect_failure(4, "no creation_token");
     let counts = import_full_range(&cluster, &text, &format!("--restore-bucket {bucket}")).expect_json();
     assert_eq!(counts["imported_count"], 1);
-}
-
-/// At this version, a recovery of the controller that has lost a recreation leaves the same catalog entry.
-#[test]
-fn refuse_range_of_absent_bucket_before_upgrade() {
-    let cluster = start_cluster_at_version_5();
-    cluster.wait_until_replicated();
-    let (bucket, text) = export_deleted_key(&cluster);
-    run_line(&cluster, &format!("bucket delete {bucket}")).expect_success();
-    import_full_range(&cluster, &text, "").expect_failure(4, "it does not exist");
-    import_full_range(&cluster, &text, &format!("--skip-bucket {bucket}")).expect_success();
 }
 
 #[test]

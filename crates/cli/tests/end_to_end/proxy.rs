@@ -8,12 +8,8 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::json;
-use zonemeta_client::{Client, ClientConfig, Options};
-use zonemeta_protocol::{
-    ClusterChange, ClusterId, Condition, ErrorCode, Hello, NodeId, NodeMode, ObjectContent, PlacementRequest,
-    PutObject,
-};
-use zonemeta_transport::{DialOptions, TransportError, dial};
+use zonemeta_client::{Client, ClientConfig};
+use zonemeta_protocol::{Condition, ErrorCode, ObjectContent, PutObject};
 
 use crate::cluster::{DevCluster, get_shared_cluster};
 use crate::faults::BucketModel;
@@ -146,17 +142,6 @@ async fn report_unknown_outcome_of_bucket_deletion_that_hung_proxy_may_repeat() 
     assert_eq!(client.delete_bucket(&bucket).await.unwrap_err().code, ErrorCode::OutcomeUnknown);
 }
 
-#[tokio::test]
-async fn report_unknown_outcome_of_cluster_change_that_hung_proxy_may_repeat() {
-    let cluster = get_shared_cluster();
-    let (_proxies, client) = connect_through_paused_proxy(&cluster).await;
-    let change = ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode: NodeMode::Active };
-    // `change_cluster` sends this request below cluster version 6.
-    let operation = PlacementRequest::ChangeCluster(change).into();
-    let error = client.execute(operation, Options::with_timeout(TIMEOUT)).await.unwrap_err();
-    assert_eq!(error.code, ErrorCode::OutcomeUnknown);
-}
-
 #[test]
 fn serve_http_through_hung_zone_and_become_unready_without_nodes() {
     let mut cluster = DevCluster::start(3);
@@ -281,23 +266,6 @@ fn give_caller_the_lower_of_its_own_role_and_that_of_proxy() {
             .expect_json();
         assert_eq!(body["error"]["code"], expected_code, "{body}");
     }
-}
-
-/// After its first answer from a proxy, a client of 0.2.0 names cluster 0, and checks the proxy's `Hello` as `dial` does.
-#[tokio::test]
-async fn accept_later_connections_of_client_of_version_5() {
-    let cluster = get_shared_cluster();
-    let proxy = Proxy::start(&cluster);
-    let timeout = std::time::Duration::from_secs(60);
-    let options =
-        DialOptions { connect_timeout: timeout, handshake_timeout: timeout, ..DialOptions::default() };
-    let fetch_cluster_id = async |cluster_id| {
-        let hello = Hello { wire_version: 5, ..Hello::new(cluster_id, None) };
-        dial(&proxy.address, &hello, &options).await.map(|connection| connection.remote_hello.cluster_id)
-    };
-    assert_eq!(fetch_cluster_id(Some(ClusterId(0))).await.unwrap(), None);
-    assert!(fetch_cluster_id(None).await.unwrap().is_some());
-    assert!(matches!(fetch_cluster_id(Some(ClusterId(1))).await, Err(TransportError::ForeignCluster { .. })));
 }
 
 #[test]

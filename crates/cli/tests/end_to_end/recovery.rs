@@ -6,21 +6,18 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
-use tokio::net::{TcpListener, TcpStream};
 use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_protocol::{
-    BucketInfo, BucketLayout, BucketState, Condition, ControlRequest, ControlResponse, ErrorCode, Hello,
-    Operation, Output, PutObject, Rejection, Reply, Request, RequestBody, Response, ShardId, ShardRequest,
+    BucketInfo, BucketLayout, BucketState, Condition, ControlRequest, ControlResponse, ErrorCode, Operation,
+    Output, PutObject, Reply, ShardId, ShardRequest,
 };
 use zonemeta_server::NodeConfig;
-use zonemeta_transport::{DialOptions, TransportError, accept, create_frame_queue, dial};
 
 use crate::cluster::DevCluster;
-use crate::compatibility::start_cluster_at_version_5;
+use crate::compatibility::start_migrated_cluster;
 use crate::faults::BucketModel;
 use crate::http::{HttpClient, get_array, get_string};
 use crate::process::{ChildGuard, CommandOutput, PROGRAM, TIMEOUT, build_command, send_signal, wait_until};
-use crate::proxy::Proxy;
 
 /// A node that does not answer within the timeout counts as lost.
 fn run_recover(cluster: &DevCluster, arguments: &[&str]) -> CommandOutput {
@@ -147,8 +144,8 @@ fn recover_every_shard(cluster: &DevCluster) {
 }
 
 /// The survivor has the first `step_count` changes of a deletion to the catalog, but neither its fences nor its tombstones.
-fn put_during_recovery_that_loses_fence_at_version_5(step_count: usize, recover_shards: fn(&DevCluster)) {
-    let mut cluster = start_cluster_at_version_5();
+fn put_during_recovery_that_loses_fence(step_count: usize) {
+    let mut cluster = start_migrated_cluster();
     let name = cluster.connect_http(0).create_bucket();
     let bucket_id = fetch_layout(&cluster, &name).bucket_id;
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -197,85 +194,18 @@ fn put_during_recovery_that_loses_fence_at_version_5(step_count: usize, recover_
         condition,
         request_id: None,
     }));
-    recover_shards(&cluster);
+    recover_every_shard(&cluster);
     let result = runtime.block_on(put).unwrap().map_err(|error| error.code);
     assert_eq!(result, Err(ErrorCode::NoSuchBucket), "the deletion may have found the shard empty");
 }
 
 #[test]
-fn acknowledge_no_put_after_recovery_during_deletion_at_cluster_version_5() {
-    (1..=3).for_each(|step_count| {
-        put_during_recovery_that_loses_fence_at_version_5(step_count, recover_every_shard)
-    });
+fn acknowledge_no_put_after_recovery_during_deletion_in_migrated_cluster() {
+    (1..=4).for_each(put_during_recovery_that_loses_fence);
 }
 
-/// journal/recover-during-deletion-loses-put.md describes this limit.
-#[test]
-#[should_panic(expected = "the deletion may have found the shard empty\n  left: Ok(")]
-fn known_issue_acknowledge_put_to_purged_bucket_at_cluster_version_5() {
-    put_during_recovery_that_loses_fence_at_version_5(4, recover_every_shard);
-}
-
-/// Forwards a connection to a proxy. Like release 0.2.0, it has wire version 5 and rejects `GetClusterVersion`.
-async fn relay_at_wire_version_5(socket: TcpStream, proxy_address: String) -> Result<(), TransportError> {
-    let hello = Hello { wire_version: 5, ..Hello::new(None, None) };
-    let mut caller = accept(socket, &hello, None).await?;
-    let mut proxy = dial(&proxy_address, &hello, &DialOptions::default()).await?;
-    let (requests, request_writer) = create_frame_queue(usize::MAX);
-    let (responses, response_writer) = create_frame_queue(usize::MAX);
-    tokio::spawn(request_writer.write_frames(proxy.write_half));
-    tokio::spawn(response_writer.write_frames(caller.write_half));
-    let rejections = responses.clone();
-    tokio::spawn(async move {
-        while let Ok(response) = proxy.reader.read_message::<Response>().await {
-            _ = responses.send_message(&response);
-        }
-    });
-    loop {
-        let request: Request = caller.reader.read_message().await?;
-        if let RequestBody::Execute(encoded) = &request.body
-            && let Ok(Operation::CallNode { body, .. }) = encoded.decode_operation()
-            && *body == RequestBody::GetClusterVersion
-        {
-            let rejection = Rejection::InvalidArgument("cannot decode the operation".into());
-            _ = rejections.send_message(&Response::new(request.id, Err(rejection)));
-        } else {
-            _ = requests.send_message(&request);
-        }
-    }
-}
-
-/// Without an answer to `GetClusterVersion`, the command refuses, as for a survivor of 0.2.0. It then succeeds without the relay.
-fn recover_every_shard_at_wire_version_5(cluster: &DevCluster) {
-    // The proxy does not become ready while no shard serves.
-    let proxy = Proxy::spawn_process(cluster.build_client_command(PROGRAM));
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
-    let (endpoint, proxy_address) = (listener.local_addr().unwrap().to_string(), proxy.address.clone());
-    runtime.spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
-            tokio::spawn(relay_at_wire_version_5(socket, proxy_address.clone()));
-        }
-    });
-    wait_until(|| {
-        let output = run_recover(cluster, &["--endpoint", &endpoint, "--dry-run"]);
-        assert!(!output.stdout.contains("May be lost: every write"), "expected a refusal: {output:?}");
-        if output.stderr.contains("run 0.2.0") { Ok(()) } else { Err(format!("{output:?}")) }
-    });
-    let output = run_recover(cluster, &["--endpoint", &endpoint, "--accept-data-loss"]);
-    assert!(output.exit_code == Some(1) && output.stderr.contains("run 0.2.0"), "{output:?}");
-    // This waits for a plan that includes the controller, so the refused command cannot have recovered that.
-    recover_every_shard(cluster);
-}
-
-#[test]
-fn refuse_recovery_of_object_shard_by_previous_release() {
-    // The controller resumes an unfinished deletion, which would race with the put. This one is finished.
-    put_during_recovery_that_loses_fence_at_version_5(3, recover_every_shard_at_wire_version_5);
-}
-
-fn put_after_recovery_of_fenced_bucket_at_version_5(is_recorded: bool) {
-    let mut cluster = start_cluster_at_version_5();
+fn put_after_recovery_of_fenced_bucket(is_recorded: bool) {
+    let mut cluster = start_migrated_cluster();
     let bucket = create_fenced_bucket(&cluster, is_recorded);
     cluster.wait_until_replicated();
     wipe_two_zones(&mut cluster);
@@ -292,86 +222,13 @@ fn put_after_recovery_of_fenced_bucket_at_version_5(is_recorded: bool) {
 }
 
 #[test]
-fn remove_fence_of_aborted_deletion_after_recovery_at_cluster_version_5() {
-    put_after_recovery_of_fenced_bucket_at_version_5(true);
+fn remove_fence_of_aborted_deletion_after_recovery_in_migrated_cluster() {
+    put_after_recovery_of_fenced_bucket(true);
 }
 
 #[test]
-fn remove_fence_of_lost_deletion_at_cluster_version_5() {
-    put_after_recovery_of_fenced_bucket_at_version_5(false);
-}
-
-#[test]
-fn remove_fence_of_lost_deletion_above_attempt_of_catalog_at_cluster_version_5() {
-    let mut cluster = start_cluster_at_version_5();
-    cluster.wait_until_replicated();
-    wipe_two_zones(&mut cluster);
-    recover_every_shard(&cluster);
-    let [client, reader] = [0, 1].map(|index| cluster.connect_http(index));
-    let [kept, recreated] = [(); 2].map(|()| client.create_bucket());
-    client.put_object(&kept, "key", json!({})).expect_version();
-    // The reader's node caches the bucket.
-    assert_eq!(reader.get_object(&recreated, "key").body["error"]["code"], "no_such_key");
-    for name in [&kept, &recreated] {
-        set_state_of_attempt(&cluster, fetch_layout(&cluster, name), 3, BucketState::Fenced);
-    }
-    for operation in ["delete_bucket", "create_bucket"] {
-        client.call_operation(operation, json!({ "bucket": recreated })).expect_success();
-    }
-    // The controller resumes this attempt only after 2 s, so the command normally finds it unfinished.
-    let (name, bucket_id) = (kept.clone(), fetch_layout(&cluster, &kept).bucket_id);
-    execute_operation(&cluster, ControlRequest::BeginDeletion { name, bucket_id, last_attempt: 0 }.into());
-    run_recover(&cluster, &["--accept-data-loss"]).expect_success();
-    let errors = [&kept, &recreated].map(|name| {
-        let put = client.put_object(name, "key", json!({}));
-        [put, reader.get_object(name, "key")].map(|response| response.body["error"].clone())
-    });
-    assert!(errors.as_flattened().iter().all(|error| error.is_null()), "errors is {errors:?}");
-}
-
-/// Returns an empty bucket whose committed deletion the controller's recovery has lost.
-fn recover_without_committed_deletion_at_version_5() -> (DevCluster, String) {
-    let mut cluster = start_cluster_at_version_5();
-    let bucket = cluster.connect_http(0).create_bucket();
-    let layout = fetch_layout(&cluster, &bucket);
-    // The catalog lacks the attempt, as if the controller had lost it.
-    set_bucket_state(&cluster, layout, BucketState::Fenced);
-    set_bucket_state(&cluster, layout, BucketState::Deleted);
-    cluster.wait_until_replicated();
-    wipe_two_zones(&mut cluster);
-    recover_every_shard(&cluster);
-    (cluster, bucket)
-}
-
-/// The next bucket of that name would repeat the versions of a lost successor.
-#[test]
-fn prevent_recreation_of_bucket_with_lost_deletion_at_cluster_version_5() {
-    let (cluster, bucket) = recover_without_committed_deletion_at_version_5();
-    let body = cluster.connect_http(0).call_operation("create_bucket", json!({ "bucket": bucket })).body;
-    assert_eq!(body["error"]["code"], "bucket_exists", "{body}");
-    let output = run_recover(&cluster, &["--accept-data-loss"]);
-    assert!(output.stderr.contains(&format!("Bucket {bucket:?} is unavailable until")), "{output:?}");
-}
-
-/// journal/lost-deletion-keeps-tombstone.md has the cause.
-#[test]
-#[should_panic(expected = "the bucket refuses writes")]
-fn known_issue_keep_tombstone_of_lost_deletion_at_cluster_version_5() {
-    let (cluster, bucket) = recover_without_committed_deletion_at_version_5();
-    let body = cluster.connect_http(0).put_object(&bucket, "key", json!({ "timeout_ms": 5000 })).body;
-    assert!(body["version"].is_u64(), "the bucket refuses writes: {body}");
-}
-
-#[test]
-fn ask_for_upgrade_after_recovery_at_cluster_version_5() {
-    let mut cluster = start_cluster_at_version_5();
-    cluster.wait_until_replicated();
-    wipe_two_zones(&mut cluster);
-    let output = wait_until(|| {
-        let output = run_recover(&cluster, &["--shard", "0", "--accept-data-loss"]);
-        if output.stdout.contains("recovered from node 1") { Ok(output) } else { Err(format!("{output:?}")) }
-    });
-    assert!(output.stderr.contains("zonemeta admin upgrade"), "{output:?}");
+fn remove_fence_of_lost_deletion_in_migrated_cluster() {
+    put_after_recovery_of_fenced_bucket(false);
 }
 
 #[test]
@@ -554,8 +411,8 @@ fn keep_writes_on_added_nodes_that_survivor_does_not_know_at_start_of_recovery()
 }
 
 #[test]
-fn recover_shards_at_cluster_version_5_while_controller_waits_for_lost_voter() {
-    let mut cluster = start_cluster_at_version_5();
+fn recover_shards_in_migrated_cluster_while_controller_waits_for_lost_voter() {
+    let mut cluster = start_migrated_cluster();
     let model = BucketModel::create(&cluster.connect_http(0));
     let (path, _, process) = start_added_node(&cluster, "b", 16);
     cluster.wait_for_plan(|plan| {

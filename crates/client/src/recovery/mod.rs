@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, future, stream};
 use zonemeta_protocol::{
-    BucketDeletion, BucketId, BucketLayout, BucketState, ClusterMap, ControlRequest, Error, ErrorCode,
-    MissedSplit, NodeId, OldRowsOrder, Operation, Position, PositionRange, RecoveryOrder, ReplicaStatus,
-    Reply, RequestBody, ShardDescriptor, ShardId, ShardRequest,
+    BucketId, BucketLayout, BucketState, ClusterMap, ControlRequest, Error, ErrorCode, MissedSplit, NodeId,
+    OldRowsOrder, Operation, Position, PositionRange, RecoveryOrder, ReplicaStatus, Reply, RequestBody,
+    ShardDescriptor, ShardId, ShardRequest,
 };
 
 use self::inspections::{NodeInspections, list_missed_children};
@@ -53,26 +53,21 @@ impl RecoveryPlan {
     }
 
     /// Returns the request for `survivor` that starts the recovery.
-    /// The controller has no `deletions`, and only its request can be sent to a node of 0.2.0.
-    pub fn build_order_request(&self, deletions: Vec<BucketDeletion>) -> RequestBody {
+    pub fn build_order_request(&self) -> RequestBody {
         let other_voters = Some(self.order.other_voters.clone());
         match self.old_rows_descriptor.clone() {
             Some(descriptor) => RequestBody::RecoverOldRows(Box::new(OldRowsOrder {
                 descriptor,
                 other_voters,
                 is_empty: self.is_empty,
-                deletions,
+                deletions: Vec::new(),
             })),
-            None if self.order.shard_id == ShardId::CONTROLLER => {
-                RequestBody::RecoverReplica(Box::new(self.order.clone()))
-            }
-            None => RequestBody::RecoverReplicaWithDeletions(Box::new(self.order.clone()), deletions),
+            None => RequestBody::RecoverReplica(Box::new(self.order.clone())),
         }
     }
 }
 
-/// Makes `receiver_id` stop waiting for `node_id` in its current outage. No delayed copy has an effect in a later one,
-/// unless the receiver is of 0.2.0. A later one refuses what a proxy of 0.2.0 can forward.
+/// Makes `receiver_id` stop waiting for `node_id` in its current outage. No delayed copy has an effect in a later one.
 pub async fn send_waiver(
     call_node: &impl AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>,
     receiver_id: NodeId,
@@ -81,8 +76,6 @@ pub async fn send_waiver(
     let body = match call_node(receiver_id, RequestBody::GetOutageId { node_id }).await {
         Ok(Reply::OutageId(outage_id)) => RequestBody::WaiveOutage { node_id, outage_id },
         Ok(_) => return Err(build_protocol_error("OutageId")),
-        // The receiver or the proxy cannot decode the request.
-        Err(error) if error.code == ErrorCode::InvalidArgument => RequestBody::WaiveNode { node_id },
         Err(error) => return Err(error),
     };
     call_node(receiver_id, body).await.map(drop)

@@ -160,14 +160,13 @@ impl DeletionTask {
     /// A shard is past the requested state only after the attempt was decided. The controller then ignores
     /// the decision that this broadcast sends, so the state in a reply needs no check.
     fn handle_shard_result(&mut self, context: &mut Context, tag: u32, result: CallResult) -> Step {
-        let Reply::BucketState { state, is_empty, version_counter, shard_end, .. } =
+        let Reply::BucketState { is_empty, version_counter, shard_end, .. } =
             result.reply.map_err(Failure::into_error)?
         else {
             return Err(build_protocol_error("BucketState"));
         };
         let broadcast = self.broadcast.as_mut().expect("shard calls belong to a broadcast");
-        // A node of 0.2.0 answers a probe with the state `Open`, and checks nothing.
-        broadcast.is_empty &= is_empty || (broadcast.last_attempt.is_some() && state == BucketState::Open);
+        broadcast.is_empty &= is_empty;
         broadcast.max_version_counter = broadcast.max_version_counter.max(version_counter);
         // The shard ends earlier than expected if it has split.
         let end = broadcast.unanswered.remove(&tag).expect("a call finishes once");

@@ -5,8 +5,8 @@ use std::hash::BuildHasher;
 use rand::RngExt;
 use rustc_hash::FxBuildHasher;
 use zonemeta_protocol::{
-    ControlRequest, EncodedOperation, Error, ErrorCode, Operation, Output, PlacementRequest, ProxyRouting,
-    Reply, RequestBody, RequestId, ShardRequest, Target, build_uuid,
+    EncodedOperation, Error, ErrorCode, Operation, Output, ProxyRouting, Reply, RequestBody, RequestId,
+    Target, build_uuid,
 };
 
 use super::context::Context;
@@ -95,13 +95,7 @@ fn convert_failure(operation: &Operation, failure: Failure) -> Error {
 
 /// These have no request ID, so another copy could take effect again after a success, and after its reversal.
 fn may_undo_later_change(operation: &Operation) -> bool {
-    match operation {
-        Operation::CallNode { body, .. } => matches!(**body, RequestBody::WaiveNode { .. }),
-        Operation::CallShard { request, .. } => matches!(&**request,
-            ShardRequest::Control(ControlRequest::Placement(request))
-                if matches!(**request, PlacementRequest::ChangeCluster(_))),
-        _ => operation.get_proxy_routing() == ProxyRouting::Unrepeatable,
-    }
+    operation.get_proxy_routing() == ProxyRouting::Unrepeatable
 }
 
 /// Apart from the unknown one, these outcomes are recorded under the request ID.

@@ -39,7 +39,7 @@ fn start_with_added_nodes(node_count: u16) -> Controller {
         assert_eq!(run_second(&mut controller, 3, 0), (0, 0), "second {second}");
     }
     let change = ClusterChange::AddNodes(build_map(node_count).nodes[3..].to_vec());
-    send_request(&mut controller, PlacementRequest::ChangeCluster(change));
+    controller.change_cluster(change).unwrap();
     controller
 }
 

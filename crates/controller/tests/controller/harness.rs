@@ -80,6 +80,23 @@ impl Controller {
         self.effects = MachineEffects::default();
     }
 
+    pub fn build_change(&mut self, change: ClusterChange) -> PlacementRequest {
+        match self.execute_request(PlacementRequest::GetChangeCount.into()) {
+            Ok(ControlResponse::Placement(PlacementResponse::ChangeCount(change_count))) => {
+                PlacementRequest::ChangeClusterOnce { change_count, token: change_count, change }
+            }
+            result => panic!("result is {result:?}; expected a count"),
+        }
+    }
+
+    pub fn change_cluster(&mut self, change: ClusterChange) -> Result<PlacementStatus, Rejection> {
+        let request = self.build_change(change);
+        self.execute_request(request.into()).map(|response| match response {
+            ControlResponse::Placement(PlacementResponse::Status(status)) => status,
+            response => panic!("response is {response:?}; expected a status"),
+        })
+    }
+
     pub fn finish_reads(&mut self) {
         while let Some(job) = self.effects.reads.pop() {
             let output = job(&*self.engine).unwrap();

@@ -52,8 +52,8 @@ fn build_node(id: u16, zone: &str, address: &str) -> NodeInfo {
     NodeInfo { id: NodeId(id), zone: zone.into(), address: address.into() }
 }
 
-fn build_addition(node: NodeInfo) -> PlacementRequest {
-    PlacementRequest::ChangeCluster(ClusterChange::AddNodes(vec![node]))
+fn build_addition(node: NodeInfo) -> ClusterChange {
+    ClusterChange::AddNodes(vec![node])
 }
 
 /// Lowers the end of `parent` to `start`, and returns the child.
@@ -80,27 +80,32 @@ fn build_split_history(split_count: u64) -> (Vec<ShardDescriptor>, Vec<ShardDesc
 #[test]
 fn raise_cluster_version_for_good_once_every_node_supports_it() {
     let (mut controller, next_version) = (Controller::new(3), MIN_WIRE_VERSION + 1);
-    let build_request = |version| PlacementRequest::ChangeCluster(ClusterChange::SetVersion(version));
     for (node_id, max_version) in
         [(1, next_version), (2, next_version), (3, MIN_WIRE_VERSION), (3, next_version)]
     {
-        assert!(controller.execute_placement(build_request(next_version)).is_err(), "before node {node_id}");
+        assert!(
+            controller.change_cluster(ClusterChange::SetVersion(next_version)).is_err(),
+            "before node {node_id}"
+        );
         let node = Some(NodeReport { max_version, ..NodeReport::default() });
         let report = LoadReport { node_id: NodeId(node_id), node, ..LoadReport::default() };
         controller.execute_placement(PlacementRequest::Report(report)).unwrap();
     }
     let dry_run = PlacementRequest::GetStatus { change: Some(ClusterChange::SetVersion(next_version)) };
     assert_eq!(controller.fetch_status(dry_run).cluster_version, MIN_WIRE_VERSION);
-    assert_eq!(controller.fetch_status(build_request(next_version)).cluster_version, next_version);
+    assert_eq!(
+        controller.change_cluster(ClusterChange::SetVersion(next_version)).unwrap().cluster_version,
+        next_version
+    );
     controller.change_leader(3);
     assert_eq!(controller.send_report(1, 1, &[]).cluster_version, next_version);
-    assert!(controller.execute_placement(build_request(MIN_WIRE_VERSION)).is_err());
+    assert!(controller.change_cluster(ClusterChange::SetVersion(MIN_WIRE_VERSION)).is_err());
 }
 
 #[test]
 fn postpone_upgrade_until_each_node_has_reported_or_is_down() {
     let mut controller = Controller::new(3);
-    let request = PlacementRequest::ChangeCluster(ClusterChange::SetVersion(MIN_WIRE_VERSION + 1));
+    let request = controller.build_change(ClusterChange::SetVersion(MIN_WIRE_VERSION + 1));
     controller.run_ticks(1);
     let result = controller.execute_placement(request.clone());
     assert!(matches!(result, Err(Rejection::Overloaded { .. })), "result is {result:?}");
@@ -124,15 +129,15 @@ fn assume_that_a_bucket_from_before_the_upgrade_has_imported_locations() {
     };
     controller.run_deletion("deleted", deleted_id, true);
     purge_bucket(&mut controller, "purged", purged_id);
-    for node_id in (1..=3).map(NodeId) {
-        let node = Some(NodeReport { max_version: VERSION_6, ..NodeReport::default() });
-        let report = LoadReport { node_id, node, ..LoadReport::default() };
-        controller.execute_placement(PlacementRequest::Report(report)).unwrap();
-    }
-    controller.fetch_status(PlacementRequest::ChangeCluster(ClusterChange::SetVersion(VERSION_6)));
+    // Only the first migrated leader stores the counters.
+    controller.change_leader(3);
+    controller.machine.mark_migrated();
+    controller.list_nodes();
     controller.change_leader(3);
     purge_bucket(&mut controller, "current", current_id);
     let later_id = controller.create_bucket("later", 1);
+    controller.change_leader(3);
+    controller.machine.mark_migrated();
     purge_bucket(&mut controller, "later", later_id);
     let max_versions = ["deleted", "purged", "current", "later", "unused"]
         .map(|name| controller.fetch_entry(build_create(name, 2)).get_max_deleted_version());
@@ -209,7 +214,10 @@ fn withhold_a_directive_until_its_child_id_commits() {
 fn validate_added_nodes() {
     let mut controller = Controller::new(3);
     for _ in 0..2 {
-        assert_eq!(controller.fetch_status(build_addition(build_node(4, "0", "node4:7400"))).nodes.len(), 4);
+        assert_eq!(
+            controller.change_cluster(build_addition(build_node(4, "0", "node4:7400"))).unwrap().nodes.len(),
+            4
+        );
     }
     for (node, expected) in [
         (build_node(4, "1", "node4:7400"), "conflicts with node 4"),
@@ -218,8 +226,7 @@ fn validate_added_nodes() {
         (build_node(5, "0", "node5\n:7400"), "nodes.address"),
         (build_node(0, "0", "node5:7400"), "nodes.id"),
     ] {
-        let Err(Rejection::InvalidArgument(message)) = controller.execute_placement(build_addition(node))
-        else {
+        let Err(Rejection::InvalidArgument(message)) = controller.change_cluster(build_addition(node)) else {
             panic!("expected an error with {expected:?}")
         };
         assert!(message.contains(expected), "{message}");
@@ -247,7 +254,7 @@ fn tell_only_a_drained_node_that_it_is_drained() {
     let mut controller = Controller::new(3);
     for (mode, expected) in [(NodeMode::Drained, [true, false]), (NodeMode::Active, [false, false])] {
         let change = ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode };
-        controller.fetch_status(PlacementRequest::ChangeCluster(change));
+        controller.change_cluster(change).unwrap();
         assert_eq!([1, 2].map(|node_id| controller.send_report(node_id, 1, &[]).is_drained), expected);
     }
 }
@@ -258,24 +265,24 @@ fn keep_settings_across_changes_and_a_failover() {
     let limit = ClusterSettings { max_repair_mib_s: Some(3), ..ClusterSettings::default() };
     let delay = ClusterSettings { zone_repair_delay_s: Some(7), ..ClusterSettings::default() };
     for settings in [limit, delay] {
-        controller.fetch_status(PlacementRequest::ChangeCluster(ClusterChange::Configure(settings)));
+        controller.change_cluster(ClusterChange::Configure(settings)).unwrap();
     }
     controller.change_leader(3);
     let settings = controller.fetch_status(PlacementRequest::GetStatus { change: None }).settings;
     assert_eq!((settings.zone_repair_delay_s, settings.node_repair_delay_s), (Some(7), Some(300)));
     assert_eq!(controller.send_report(1, 1, &[]).max_repair_bytes_per_second, Some(3 << 20));
     let no_limit = ClusterSettings { max_repair_mib_s: Some(0), ..ClusterSettings::default() };
-    controller.fetch_status(PlacementRequest::ChangeCluster(ClusterChange::Configure(no_limit)));
+    controller.change_cluster(ClusterChange::Configure(no_limit)).unwrap();
     assert_eq!(controller.send_report(1, 1, &[]).max_repair_bytes_per_second, None);
 }
 
 #[test]
 fn remove_only_decommissioned_nodes_without_replicas() {
     let mut controller = Controller::new(3);
-    controller.fetch_status(build_addition(build_node(4, "0", "node4:7400")));
+    controller.change_cluster(build_addition(build_node(4, "0", "node4:7400"))).unwrap();
     let change =
         ClusterChange::SetNodeMode { node_ids: vec![NodeId(1), NodeId(4)], mode: NodeMode::Decommissioning };
-    controller.fetch_status(PlacementRequest::ChangeCluster(change));
+    controller.change_cluster(change).unwrap();
     assert_eq!([1, 4].map(|node_id| controller.send_report(node_id, 1, &[]).is_drained), [false, true]);
     let groups: Vec<_> = build_map(3).iter_groups().cloned().collect();
     controller.run_ticks(10);
@@ -288,7 +295,7 @@ fn remove_only_decommissioned_nodes_without_replicas() {
     controller.change_leader(3);
     assert_eq!(controller.list_nodes(), build_map(3).nodes);
     assert_eq!(controller.fetch_status(PlacementRequest::GetStatus { change: None }).last_node_id, NodeId(4));
-    let result = controller.execute_placement(build_addition(build_node(4, "0", "node4:7400")));
+    let result = controller.change_cluster(build_addition(build_node(4, "0", "node4:7400")));
     assert_eq!(
         result,
         Err(Rejection::InvalidArgument("node 4 was decommissioned; expected a new ID".into()))
@@ -310,39 +317,33 @@ fn decommission_removed_node_again_if_recovery_gives_it_a_voter() {
         let status = controller.fetch_status(PlacementRequest::GetStatus { change: None });
         Vec::from_iter(status.nodes.iter().filter(|other| other.id == node.id).map(|other| other.mode))
     };
-    controller.fetch_status(build_addition(node.clone()));
+    controller.change_cluster(build_addition(node.clone())).unwrap();
     let change = ClusterChange::SetNodeMode { node_ids: vec![node.id], mode: NodeMode::Decommissioning };
-    controller.fetch_status(PlacementRequest::ChangeCluster(change));
+    controller.change_cluster(change).unwrap();
     assert_eq!(list_modes_after_reports(&mut controller, &groups), []);
 
     let replaced_id = std::mem::replace(&mut groups[1].nodes[0], node.id);
     groups[1].generation += 1;
     controller.send_report(2, 1, &groups);
-    controller.fetch_status(build_addition(node.clone()));
+    controller.change_cluster(build_addition(node.clone())).unwrap();
     assert_eq!(list_modes_after_reports(&mut controller, &groups), [NodeMode::Decommissioning]);
 
     (groups[1].nodes[0], groups[1].generation) = (replaced_id, groups[1].generation + 1);
     assert_eq!(list_modes_after_reports(&mut controller, &groups), []);
-    assert!(controller.execute_placement(build_addition(node)).is_err());
+    assert!(controller.change_cluster(build_addition(node)).is_err());
 }
 
 #[test]
-fn store_addresses_of_removed_nodes_from_version_6_on() {
+fn store_addresses_of_removed_nodes() {
     let mut controller = Controller::new(3);
     let groups: Vec<_> = build_map(3).iter_groups().cloned().collect();
     let remove_node = |controller: &mut Controller, id| {
-        let is_upgraded =
-            controller.fetch_status(PlacementRequest::GetStatus { change: None }).cluster_version
-                >= VERSION_6;
         let changes = [
             ClusterChange::AddNodes(vec![build_node(id, "0", &format!("node{id}:7400"))]),
             ClusterChange::SetNodeMode { node_ids: vec![NodeId(id)], mode: NodeMode::Decommissioning },
         ];
-        for (change, change_count) in changes.into_iter().zip(0..) {
-            controller.fetch_status(match is_upgraded {
-                true => PlacementRequest::ChangeClusterOnce { change_count, token: 1, change },
-                false => PlacementRequest::ChangeCluster(change),
-            });
+        for change in changes {
+            controller.change_cluster(change).unwrap();
         }
         for _ in 0..12 {
             controller.send_report(2, 1, &groups);
@@ -353,16 +354,10 @@ fn store_addresses_of_removed_nodes_from_version_6_on() {
         assert_eq!(controller.list_nodes(), build_map(3).nodes);
     };
     remove_node(&mut controller, 4);
-    for node_id in (1..=3).map(NodeId) {
-        let node = Some(NodeReport { max_version: VERSION_6, ..NodeReport::default() });
-        let report = LoadReport { node_id, node, ..LoadReport::default() };
-        controller.execute_placement(PlacementRequest::Report(report)).unwrap();
-    }
-    controller.fetch_status(PlacementRequest::ChangeCluster(ClusterChange::SetVersion(VERSION_6)));
     remove_node(&mut controller, 5);
     assert_eq!(
         controller.execute_placement(PlacementRequest::ListRemovedAddresses),
-        Ok(PlacementResponse::RemovedAddresses(vec!["node5:7400".into()]))
+        Ok(PlacementResponse::RemovedAddresses(vec!["node4:7400".into(), "node5:7400".into()]))
     );
 }
 
@@ -371,9 +366,9 @@ fn store_addresses_of_removed_nodes_from_version_6_on() {
 fn measure_arbiter_removal_s(is_arbiter_live: bool, is_needed: impl Fn(u32) -> Option<bool>) -> u32 {
     let mut controller = Controller::new(3);
     let (node_id, arbiter_id) = (NodeId(2), NodeId(4));
-    controller.fetch_status(build_addition(build_node(4, "0", "node4:7400")));
+    controller.change_cluster(build_addition(build_node(4, "0", "node4:7400"))).unwrap();
     let change = ClusterChange::SetNodeMode { node_ids: vec![arbiter_id], mode: NodeMode::Decommissioning };
-    controller.fetch_status(PlacementRequest::ChangeCluster(change));
+    controller.change_cluster(change).unwrap();
     let groups: Vec<_> = build_map(3).iter_groups().cloned().collect();
     for time_s in 1..100 {
         controller.send_report(1, 1, &groups);
@@ -445,7 +440,7 @@ fn report_rarely_only_while_a_large_cluster_is_idle() {
 #[test]
 fn end_idle_delays_when_an_added_node_starts() {
     let mut controller = Controller::new(120);
-    controller.fetch_status(build_addition(build_node(121, "1", "node121:7400")));
+    controller.change_cluster(build_addition(build_node(121, "1", "node121:7400"))).unwrap();
     controller.run_ticks(25);
     assert_eq!(controller.send_report(1, 1, &[]).report_delay_ms, 5050);
     assert_eq!(controller.send_report(121, 1, &[]).report_delay_ms, 0);
@@ -454,7 +449,7 @@ fn end_idle_delays_when_an_added_node_starts() {
 
 fn drain_node(controller: &mut Controller, node_id: NodeId) {
     let change = ClusterChange::SetNodeMode { node_ids: vec![node_id], mode: NodeMode::Drained };
-    controller.fetch_status(PlacementRequest::ChangeCluster(change));
+    controller.change_cluster(change).unwrap();
 }
 
 #[test]
@@ -573,7 +568,7 @@ fn register_address_of_unreachable_process_only_while_node_is_down() {
 #[test]
 fn ignore_process_until_it_has_applied_its_registration() {
     let mut controller = Controller::new(3);
-    controller.fetch_status(build_addition(build_node(4, "0", "node4:7400")));
+    controller.change_cluster(build_addition(build_node(4, "0", "node4:7400"))).unwrap();
     let current_version = controller.send_report(1, 1, &[]).map_version;
     for (map_version, is_accepted) in [(None, false), (Some(1), false), (Some(current_version), true)] {
         let node = map_version.map(|map_version| NodeReport { map_version, ..NodeReport::default() });
@@ -592,7 +587,7 @@ fn refuse_to_register_voter_in_zone_of_another_voter() {
         ShardDescriptor { generation: 3, nodes: [1, 2, 4].map(NodeId).into(), ..map.shards[0].clone() };
     controller.send_report(1, 1, &[shard]);
     for (node, is_accepted) in map.nodes.iter().zip([false, false, true]) {
-        let result = controller.execute_placement(build_addition(build_node(4, &node.zone, "node4:7400")));
+        let result = controller.change_cluster(build_addition(build_node(4, &node.zone, "node4:7400")));
         assert_eq!(result.is_ok(), is_accepted, "zone {}", node.zone);
     }
 }
@@ -625,7 +620,10 @@ fn plan_at_every_tick_while_requested_split_waits() {
 #[test]
 fn wait_only_once_for_planned_change_without_effect() {
     let change = ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode: NodeMode::Drained };
-    let plan_count = count_plans(Controller::new(3), PlacementRequest::ChangeCluster(change));
+    let plan_count = count_plans(
+        Controller::new(3),
+        PlacementRequest::ChangeClusterOnce { change_count: 0, token: 0, change },
+    );
     assert_eq!(plan_count, 18);
 }
 

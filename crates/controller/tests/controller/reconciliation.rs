@@ -234,12 +234,12 @@ fn known_issue_lower_versions_when_recovery_loses_recreation_with_higher_floor()
     check_base_of_recreation_after_recovery([0, MIN_RESTORED_VERSION_FLOOR]);
 }
 
-/// Recovers a controller at cluster version 5 that lacks a bucket's deletion and recreation, and continues at
-/// `cluster_version`. If `is_recreated`, a client then repeats both.
-fn check_versions_after_loss_of_successor(cluster_version: u32, is_recreated: bool) {
+/// Recovers a controller that lacks a bucket's deletion and recreation.
+/// If `is_recreated`, a client then repeats both.
+fn check_versions_after_loss_of_successor(is_recreated: bool) {
     let [(mut lost, _), (mut survivor, bucket_id)] = [(); 2].map(|()| {
         let mut controller = Controller::new(3);
-        controller.node_version = VERSION_6 - 1;
+
         let bucket_id = controller.create_bucket("photos", 1);
         (controller, bucket_id)
     });
@@ -247,7 +247,7 @@ fn check_versions_after_loss_of_successor(cluster_version: u32, is_recreated: bo
     let lost_version = lost.fetch_entry(build_create("photos", 2)).current.unwrap().version_base + 500;
 
     recover_controller(&mut survivor);
-    survivor.node_version = cluster_version;
+
     confirm_shards(&mut survivor, &build_map(3).shards);
     let name = "photos".to_owned();
     let bucket = survivor.fetch_entry(GetBucket { name: name.clone() }).current.unwrap();
@@ -269,23 +269,10 @@ fn check_versions_after_loss_of_successor(cluster_version: u32, is_recreated: bo
 }
 
 #[test]
-fn exceed_versions_of_successor_lost_at_version_5_after_upgrade() {
+fn exceed_versions_of_lost_successor() {
     for is_recreated in [false, true] {
-        check_versions_after_loss_of_successor(VERSION_6, is_recreated);
+        check_versions_after_loss_of_successor(is_recreated);
     }
-}
-
-/// journal/lost-successor-at-version-5.md has the cause.
-#[test]
-#[should_panic(expected = "is below the lost successor's")]
-fn known_issue_lower_versions_before_upgrade_in_bucket_that_exists_again() {
-    check_versions_after_loss_of_successor(VERSION_6 - 1, false);
-}
-
-#[test]
-#[should_panic(expected = "is below the lost successor's")]
-fn known_issue_lower_versions_before_upgrade_after_repeated_recreation() {
-    check_versions_after_loss_of_successor(VERSION_6 - 1, true);
 }
 
 /// Recovers the same history at `wall_ms`, and returns the entries of a new name and of a deleted one.

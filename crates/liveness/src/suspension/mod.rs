@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, VERSION_6};
+use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId};
 
 use self::arbiter::{Action, Arbiter, Verdict};
 use self::departure::{Departure, EXIT_TIMEOUT};
@@ -72,7 +72,7 @@ impl Suspension {
 /// What a node stores in its log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredSuspensions {
-    /// Oldest first. Before cluster version 6, at most one per peer.
+    /// Oldest first.
     local: Vec<Suspension>,
     held_keys: BTreeSet<SuspensionKey>,
 }
@@ -283,15 +283,7 @@ impl Suspensions {
     }
 
     /// Call at each tick and after each message.
-    pub fn update_links(
-        &mut self,
-        now: MonotonicTime,
-        view: &LivenessView,
-        map: &ClusterMap,
-        cluster_version: u32,
-    ) {
-        // An earlier build restores one suspension per peer, and would resume the link without revoking the others.
-        let may_overlap = cluster_version >= VERSION_6;
+    pub fn update_links(&mut self, now: MonotonicTime, view: &LivenessView, map: &ClusterMap) {
         for peer_id in
             self.departure.as_mut().map_or(Vec::new(), |departure| departure.take_due_peers(now, view))
         {
@@ -307,7 +299,7 @@ impl Suspensions {
             let heard_at = peer.heard_at.max(*self.heard_at.entry(peer_id).or_insert(now));
             let is_silent = now - heard_at >= SILENCE_TIMEOUT && !peer.is_unneeded;
             if (is_silent || self.departing_peers.contains_key(&peer_id))
-                && self.iter_peer_links(peer_id).all(|link| may_overlap && link.is_ending())
+                && self.iter_peer_links(peer_id).all(Link::is_ending)
             {
                 self.add_link(now, peer_id, None);
             }
@@ -334,7 +326,7 @@ impl Suspensions {
                 self.waived_nodes.contains(&id) || is_removed(id) && is_removed(peer_id)
             });
         }
-        (0..self.links.len()).for_each(|index| self.replace_arbiters(now, index, registry, may_overlap));
+        (0..self.links.len()).for_each(|index| self.replace_arbiters(now, index, registry));
         self.links.retain(|link| link.phase != Phase::Resumed);
         for index in 0..self.links.len() {
             for (to, action) in self.links[index].take_due_actions(now, view, registry) {
@@ -357,13 +349,7 @@ impl Suspensions {
     }
 
     /// Starts the successor of the suspension at `index`, or ends its predecessor.
-    fn replace_arbiters(
-        &mut self,
-        now: MonotonicTime,
-        index: usize,
-        registry: Registry<'_>,
-        may_overlap: bool,
-    ) {
+    fn replace_arbiters(&mut self, now: MonotonicTime, index: usize, registry: Registry<'_>) {
         let link = &self.links[index];
         let (peer_id, is_outdated) = (link.suspension.key.peer_id, link.has_better_arbiters(now, registry));
         let is_overlapping = |other: &Link| other.suspension.key.peer_id == peer_id && !other.is_ending();
@@ -375,7 +361,7 @@ impl Suspensions {
             Some(predecessor_index) if self.links[predecessor_index].phase == Phase::Restored => {
                 predecessor_index
             }
-            None if may_overlap => return self.add_link(now, peer_id, Some(index)),
+            None => return self.add_link(now, peer_id, Some(index)),
             _ => index,
         };
         self.links[revoked_index].start_revocation(now);
@@ -435,7 +421,7 @@ mod tests {
             let peers = vec![PeerView { node_id: NodeId(3), is_unneeded, ..PeerView::default() }];
             let view = LivenessView { peers, ..LivenessView::default() };
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
-            suspensions.update_links(now, &view, &ClusterMap::default(), VERSION_6);
+            suspensions.update_links(now, &view, &ClusterMap::default());
             assert_eq!(suspensions.links.is_empty(), is_unneeded, "time_s={time_s}");
         }
     }
@@ -448,7 +434,7 @@ mod tests {
             let peers = vec![PeerView { node_id: NodeId(3), is_unneeded, ..PeerView::default() }];
             let view = LivenessView { peers, ..LivenessView::default() };
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
-            suspensions.update_links(now, &view, &ClusterMap::default(), VERSION_6);
+            suspensions.update_links(now, &view, &ClusterMap::default());
         }
         assert!(suspensions.links.iter().all(Link::is_ending), "the unneeded link stays suspended");
     }
@@ -465,7 +451,7 @@ mod tests {
         let update_phases = |suspensions: &mut Suspensions, time_s, is_unneeded| -> Vec<Phase> {
             let peers = vec![PeerView { node_id: key.peer_id, is_unneeded, ..PeerView::default() }];
             let view = LivenessView { peers, ..LivenessView::default() };
-            suspensions.update_links(get_time(time_s), &view, &ClusterMap::default(), VERSION_6);
+            suspensions.update_links(get_time(time_s), &view, &ClusterMap::default());
             suspensions.links.iter().map(|link| link.phase).collect()
         };
         assert_eq!(update_phases(&mut suspensions, 0, true), [Phase::Restored]);
@@ -496,7 +482,7 @@ mod tests {
                 suspensions.record_contact(now, key.peer_id, 1);
             }
             let view = LivenessView { peers, ..LivenessView::default() };
-            suspensions.update_links(now, &view, &ClusterMap::default(), VERSION_6);
+            suspensions.update_links(now, &view, &ClusterMap::default());
             for (to, request) in suspensions.take_messages() {
                 if let Body::Request(action) = request.body
                     && time_s < arbiter_failure_time_s
@@ -530,7 +516,7 @@ mod tests {
         let view = LivenessView { peers, ..LivenessView::default() };
         for (time_s, expected) in [(100, Phase::Restored), (102, Phase::Restored), (103, Phase::Revoking)] {
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
-            suspensions.update_links(now, &view, &ClusterMap::default(), VERSION_6);
+            suspensions.update_links(now, &view, &ClusterMap::default());
             assert_eq!(suspensions.links[0].phase, expected, "time_s={time_s}");
         }
     }
@@ -545,7 +531,7 @@ mod tests {
         for (time_s, version) in [(0, 1), (60, 1), (61, 2)] {
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
             let map = ClusterMap { version, ..ClusterMap::default() };
-            suspensions.update_links(now, &LivenessView::default(), &map, VERSION_6);
+            suspensions.update_links(now, &LivenessView::default(), &map);
             assert_eq!(suspensions.links.is_empty(), version > 1, "time_s={time_s}");
         }
     }
@@ -562,7 +548,7 @@ mod tests {
             assert!(!is_waived || suspensions.waive_node(MonotonicTime::default(), NodeId(1)));
             for time_s in 0..10 {
                 let now = MonotonicTime::default() + Duration::from_secs(time_s);
-                suspensions.update_links(now, &view, &map, VERSION_6);
+                suspensions.update_links(now, &view, &map);
                 for (to, request) in suspensions.take_messages() {
                     let body = Body::Response(Verdict::NotHeld { token: 0 });
                     suspensions.handle_message(now, to, ArbitrationMessage { body, ..request });
@@ -579,7 +565,7 @@ mod tests {
         assert!(suspensions.waive_node(now, node_id));
         let peers = vec![PeerView { node_id, ..PeerView::default() }];
         let view = LivenessView { peers, ..LivenessView::default() };
-        suspensions.update_links(now, &view, &ClusterMap::default(), VERSION_6);
+        suspensions.update_links(now, &view, &ClusterMap::default());
         assert!(suspensions.waive_node(now, node_id));
         suspensions.record_contact(now, node_id, 1);
         assert!(!suspensions.waive_node(now, node_id));

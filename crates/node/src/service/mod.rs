@@ -79,7 +79,9 @@ impl Service {
                 state,
             )?;
             machine.limit_catalog_memory(node.settings.catalog_bytes);
-            machine.set_term(term);
+            if node.is_migrated {
+                machine.mark_migrated();
+            }
             Box::new(machine)
         } else {
             let settings = ObjectSettings {

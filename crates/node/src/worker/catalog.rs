@@ -8,9 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use zonemeta_controller::{CatalogCache, compute_max_name_count};
-use zonemeta_protocol::{
-    CatalogEntry, ControlRequest, MonotonicTime, NodeId, Operation, RequestBody, VERSION_6,
-};
+use zonemeta_protocol::{CatalogEntry, ControlRequest, MonotonicTime, NodeId, Operation, RequestBody};
 
 use super::{NodeContext, Worker};
 use crate::effect::JobResult;
@@ -62,7 +60,7 @@ impl Worker {
                 "the bucket catalog exceeds its share of memory_mib; raise that"
             );
         }
-        if name_count >= max_name_count / 2 && self.context.cluster_version >= VERSION_6 {
+        if name_count >= max_name_count / 2 {
             let (node_id, max_name_count) = (self.context.node_id, max_name_count as u64);
             let request = ControlRequest::ReportCatalogLimit { node_id, max_name_count };
             self.effect_buffer.effects.push(Effect::RunOperation(request.into()));
@@ -97,10 +95,6 @@ impl Worker {
 
     /// Call on worker 0, about once a second.
     pub(super) fn store_catalog(&mut self) {
-        // Before this version, shards accept a bucket that a recovery has lost, and only a restart removes its entry.
-        if self.context.cluster_version < VERSION_6 {
-            return;
-        }
         let (now, copy) = (self.context.now.monotonic, &mut self.catalog);
         if !copy.has_unstored_changes || now < copy.write_at || copy.is_writing.swap(true, Ordering::AcqRel) {
             return;

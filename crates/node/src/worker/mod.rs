@@ -72,6 +72,8 @@ pub(crate) struct NodeContext {
     pub map: Arc<SharedMap>,
     /// Whether a read error has made the start use the map of `initial_cluster`.
     pub was_map_unreadable: bool,
+    /// Whether the data directory once had cluster version 5.
+    pub is_migrated: bool,
     pub assignment: Arc<WorkerAssignment>,
     pub recovery_fence: Mutex<RecoveryFence>,
     pub disk: Disk,

@@ -1,7 +1,7 @@
 //! Receives and sends peer frames.
 
 use zonemeta_liveness::{KEEPALIVE_INTERVAL, Witness};
-use zonemeta_protocol::{NodeId, VERSION_6};
+use zonemeta_protocol::NodeId;
 use zonemeta_replication::{Replica, ShardMessage};
 use zonemeta_storage::StorageResult;
 
@@ -141,9 +141,8 @@ impl Worker {
     }
 
     pub(super) fn send_due_probe(&mut self, to: NodeId) {
-        if self.context.cluster_version >= VERSION_6
-            && let Some(peer) =
-                self.context.view.find_peer(to).filter(|peer| peer.is_echoing(self.context.now.monotonic))
+        if let Some(peer) =
+            self.context.view.find_peer(to).filter(|peer| peer.is_echoing(self.context.now.monotonic))
             && let Some(probe) =
                 self.maintenance.prober.take_due_probe(peer, self.index as u16, self.node.incarnation.nonce)
         {

@@ -1,10 +1,6 @@
 //! Executes an operator's order to recover a shard from this node's replica.
 
-use zonemeta_protocol::limits::{MAX_STRIPE_COUNT, validate_range};
-use zonemeta_protocol::{
-    BucketDeletion, OldRowsOrder, Position, PositionRange, RecoveryOrder, Rejection, Reply, ShardId,
-    VERSION_6,
-};
+use zonemeta_protocol::{OldRowsOrder, Position, RecoveryOrder, Rejection, Reply, ShardId};
 use zonemeta_replication::{ChildReplica, Replica, ReplicaContext};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
@@ -14,39 +10,18 @@ use crate::{Effect, Job};
 
 const RETRY_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 100 };
 
-/// Returns the rows that the children of `order.missed_splits` inherit besides those of their ranges, and those of
-/// `deletions` for every recovered shard.
+/// Returns the rows that the children of `order.missed_splits` inherit besides those of their ranges.
 fn build_added_rows(
     context: &ReplicaContext,
     replica: &Replica,
     order: &RecoveryOrder,
-    deletions: &[BucketDeletion],
 ) -> StorageResult<WriteBatchBuilder> {
     let (range, mut builder) = (&replica.get_descriptor().range, WriteBatchBuilder::default());
     for split in order.missed_splits.iter().filter(|split| split.is_recovered && range.contains(&split.start))
     {
         zonemeta_objects::copy_stripe_rows(&*context.engine, &range.start, &split.start, &mut builder)?;
     }
-    let (mut ranges, mut end) = (Vec::new(), range.end.clone());
-    for split in order.missed_splits.iter().rev().filter(|split| range.contains(&split.start)) {
-        let end = std::mem::replace(&mut end, split.start.clone());
-        ranges.extend(split.is_recovered.then(|| PositionRange { start: split.start.clone(), end }));
-    }
-    ranges.push(PositionRange { start: range.start.clone(), end });
-    zonemeta_objects::write_deletion_rows(&*context.engine, range, &ranges, deletions, &mut builder)?;
     Ok(builder)
-}
-
-fn validate_deletions(shard_id: ShardId, deletions: &[BucketDeletion]) -> Result<(), Rejection> {
-    if shard_id == ShardId::CONTROLLER && !deletions.is_empty() {
-        return Err(Rejection::InvalidArgument(
-            "deletions is not empty; expected none for the controller".into(),
-        ));
-    }
-    let mut stripe_counts = deletions.iter().map(|(layout, ..)| layout.stripe_count);
-    let result =
-        stripe_counts.try_for_each(|count| validate_range("stripe_count", count, 1, MAX_STRIPE_COUNT));
-    result.map_err(|error| Rejection::InvalidArgument(error.message))
 }
 
 impl Worker {
@@ -70,22 +45,14 @@ impl Worker {
     pub(super) fn recover_replica(
         &mut self,
         order: &RecoveryOrder,
-        deletions: &[BucketDeletion],
     ) -> StorageResult<Result<Reply, Rejection>> {
         self.advance_shards()?;
-        if let Err(rejection) =
-            validate_deletions(order.shard_id, deletions).and_then(|()| self.check_recovery(order))
-        {
+        if let Err(rejection) = self.check_recovery(order) {
             return Ok(Err(rejection));
         }
         // Nothing can be refused once the log is applied.
-        if catch_damage(build_added_rows(
-            &self.context,
-            &self.shards[&order.shard_id].replica,
-            order,
-            deletions,
-        ))?
-        .is_none()
+        if catch_damage(build_added_rows(&self.context, &self.shards[&order.shard_id].replica, order))?
+            .is_none()
         {
             let message = format!("the replica of shard {} has damaged bucket rows", order.shard_id);
             return Ok(Err(Rejection::InvalidArgument(message)));
@@ -95,12 +62,12 @@ impl Worker {
         let replica = &mut shard.replica;
         replica.apply_whole_log(&mut self.context)?;
         let (state, era_count) = (replica.get_machine_state(), replica.count_skipped_eras(order));
-        let wall_ms = (self.context.cluster_version >= VERSION_6).then_some(self.context.now.wall_ms);
+        let wall_ms = Some(self.context.now.wall_ms);
         let machine_state = match order.shard_id {
             ShardId::CONTROLLER => zonemeta_controller::skip_lost_values(state, era_count, wall_ms)?,
             _ => zonemeta_objects::skip_lost_values(state, era_count)?,
         };
-        let added_rows = build_added_rows(&self.context, replica, order, deletions)?;
+        let added_rows = build_added_rows(&self.context, replica, order)?;
         let replicas =
             replica.write_recovered_replicas(&self.context, order, machine_state.into(), added_rows)?;
         shard.close(&mut self.effect_buffer);
@@ -115,9 +82,6 @@ impl Worker {
         let local = self.shards.get(&descriptor.id).map(|shard| &shard.replica);
         if !context.view.is_started {
             return Ok(Err(RETRY_REJECTION));
-        }
-        if let Err(rejection) = validate_deletions(descriptor.id, &order.deletions) {
-            return Ok(Err(rejection));
         }
         let problem = if order.is_empty { "may have rows in its range" } else { "has no old rows of it" };
         let message = format!("shard_id is {}; this node {problem}", descriptor.id);
@@ -149,18 +113,6 @@ impl Worker {
             if catch_damage(result)?.is_none() {
                 return Ok(Err(RETRY_REJECTION));
             }
-        }
-        // A row that `builder` copies from before the split has no later status than the catalog.
-        let (range, ranges) = (&descriptor.range, std::slice::from_ref(&descriptor.range));
-        let result = zonemeta_objects::write_deletion_rows(
-            &*context.engine,
-            range,
-            ranges,
-            &order.deletions,
-            &mut builder,
-        );
-        if catch_damage(result)?.is_none() {
-            return Ok(Err(RETRY_REJECTION));
         }
         let replica =
             Replica::write_replica_of_old_rows(context, local, order, other_voters, machine_state, builder)?;

@@ -14,8 +14,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
-    ControlRequest, MAX_DELAYED_BYTES, MonotonicTime, NodeId, Rejection, Reply, Request, RequestBody,
-    ShardId, ShardRequest, VERSION_6,
+    MAX_DELAYED_BYTES, MonotonicTime, NodeId, Rejection, Reply, Request, RequestBody, ShardId, ShardRequest,
 };
 use zonemeta_replication::LeaderHint;
 use zonemeta_storage::StorageResult;
@@ -52,7 +51,7 @@ pub(crate) enum RelayMessage {
     },
     Response(#[serde(serialize_with = "zonemeta_protocol::tag_unless_hot")] Result<Reply, Rejection>),
     /// From a node without a replica or with a late link to the leader, for any voter; or from a voter that reaches no
-    /// other, for a standby's node. From version 6 on.
+    /// other, for a standby's node.
     IndirectRequest {
         #[serde(serialize_with = "zonemeta_protocol::tag_unless_hot")]
         request: ShardRequest,
@@ -145,8 +144,7 @@ impl Worker {
         };
         let find_live_peer = |&node_id: &NodeId| self.context.view.find_live_peer(node_id);
         // Nodes with stale maps or late links could pass a relayed request around.
-        let may_be_indirect =
-            arrival.connection != ConnectionId::RELAY && self.context.cluster_version >= VERSION_6;
+        let may_be_indirect = arrival.connection != ConnectionId::RELAY;
         if let Some(shard) = self.shards.get(&shard_id) {
             let LeaderHint::Known(leader) = shard.replica.get_leader_hint(&self.context) else { return None };
             let mut voters = shard.replica.get_descriptor().nodes.iter().filter_map(find_live_peer);
@@ -190,7 +188,7 @@ impl Worker {
 
     /// Returns a standby's node for a voter that is cut off from the other one. No redirect could help this node's client.
     pub(super) fn find_standby_target(&self, arrival: &Arrival) -> Option<RelayTarget> {
-        if arrival.connection == ConnectionId::RELAY || self.context.cluster_version < VERSION_6 {
+        if arrival.connection == ConnectionId::RELAY {
             return None;
         }
         let node_id =
@@ -201,15 +199,6 @@ impl Worker {
     pub(super) fn relay_request(&mut self, target: RelayTarget, arrival: Arrival) {
         let now = self.context.now.monotonic;
         let Some(caller) = self.effect_buffer.admit_request(now, || 0.0, &arrival) else { return };
-        let version = self.context.cluster_version;
-        if version < VERSION_6
-            && matches!(arrival.request, ShardRequest::Control(ControlRequest::ReportDamage { .. }))
-        {
-            // `target` may run 0.2.0, which would close the connection. The worker repeats its report.
-            let message =
-                format!("cluster_version is {version}; expected {VERSION_6} to relay a damage report");
-            return self.effect_buffer.answer_caller(caller, Err(Rejection::InvalidArgument(message)));
-        }
         self.relay.last_sequence += 1;
         let id = RelayId {
             shard_id: arrival.flow.shard_id,

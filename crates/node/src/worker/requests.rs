@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zonemeta_controller::collect_page;
-use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Request, RequestBody, ShardId, VERSION_6};
+use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Request, RequestBody};
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
@@ -91,25 +91,18 @@ impl Worker {
             RequestBody::Execute(_) => Err(Rejection::InvalidArgument(
                 "the endpoint is a node; expected only proxies or only nodes".into(),
             )),
-            RequestBody::RecoverReplica(order)
-                if order.shard_id != ShardId::CONTROLLER && self.context.cluster_version < VERSION_6 =>
-            {
-                Err(Rejection::InvalidArgument(
-                    "the order lacks the catalog's bucket deletions; use the command line of this node's release"
-                        .into(),
-                ))
-            }
-            RequestBody::RecoverReplica(order) => self.recover_replica(&order, &[])?,
-            RequestBody::RecoverReplicaWithDeletions(order, deletions) => {
-                self.recover_replica(&order, &deletions)?
+            RequestBody::RecoverReplica(order) | RequestBody::RecoverReplicaWithDeletions(order, _) => {
+                self.recover_replica(&order)?
             }
             RequestBody::GetClusterVersion => Ok(Reply::ClusterVersion(self.context.cluster_version)),
             RequestBody::AnnounceNodes(nodes) => self.insert_announced_nodes(nodes),
             RequestBody::RecoverOldRows(order) => self.recover_old_rows(&order)?,
             RequestBody::ExchangeRegistry(registry) => self.exchange_registry(registry),
-            RequestBody::WaiveNode { node_id } => self.waive_node(node_id, None),
+            RequestBody::Retired => {
+                Err(Rejection::InvalidArgument(zonemeta_protocol::Error::from_retired_request().message))
+            }
             RequestBody::GetOutageId { node_id } => Ok(Reply::OutageId(self.get_outage_id(node_id))),
-            RequestBody::WaiveOutage { node_id, outage_id } => self.waive_node(node_id, Some(outage_id)),
+            RequestBody::WaiveOutage { node_id, outage_id } => self.waive_node(node_id, outage_id),
             RequestBody::InspectReplica { shard_id } => self.inspect_replica(shard_id),
             RequestBody::Ping => Ok(Reply::Pong),
             RequestBody::GetMap { start, max_shard_count } => {

@@ -10,7 +10,7 @@ use zonemeta_liveness::{
 };
 use zonemeta_protocol::{
     Decommissions, MonotonicTime, NodeId, PlacementRequest, Rejection, ReplicaStatus, Reply, ShardDescriptor,
-    ShardId, VERSION_6,
+    ShardId,
 };
 use zonemeta_replication::LogRecord;
 
@@ -148,13 +148,7 @@ impl Worker {
         self.node.incarnation.nonce.wrapping_add(contact_count)
     }
 
-    pub(super) fn waive_node(&mut self, node_id: NodeId, outage_id: Option<u64>) -> Result<Reply, Rejection> {
-        // A delayed copy would end the wait in a later outage.
-        let Some(outage_id) = outage_id else {
-            return Err(Rejection::InvalidArgument(format!(
-                "the waiver of node {node_id} has no outage_id; use a command line and proxies that are newer than 0.2.0"
-            )));
-        };
+    pub(super) fn waive_node(&mut self, node_id: NodeId, outage_id: u64) -> Result<Reply, Rejection> {
         let mut suspensions = self.node.lock_suspensions();
         if outage_id != self.get_outage_id(node_id) {
             return Err(Rejection::InvalidArgument(format!(
@@ -180,7 +174,7 @@ impl Worker {
     /// Call at each tick. The controller removes no live node that a report names.
     pub(super) fn report_arbiters(&mut self) {
         let (now, reporting) = (self.context.now.monotonic, &mut self.control.arbiters);
-        if self.index != 0 || self.context.cluster_version < VERSION_6 || now < reporting.report_at {
+        if self.index != 0 || now < reporting.report_at {
             return;
         }
         let arbiter_ids = self.node.lock_suspensions().list_needed_arbiters();
@@ -242,12 +236,7 @@ impl Worker {
         if self.index == 0 {
             let context = &self.context;
             let mut suspensions = self.node.lock_suspensions();
-            suspensions.update_links(
-                context.now.monotonic,
-                &context.view,
-                &context.map,
-                self.node.map.get_cluster_version(),
-            );
+            suspensions.update_links(context.now.monotonic, &context.view, &context.map);
             let has_changed = self.suspension_log.state != Some(suspensions.build_stored_state());
             drop(suspensions);
             if has_changed {

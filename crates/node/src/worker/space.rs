@@ -7,7 +7,7 @@
 
 use std::sync::atomic::Ordering;
 
-use zonemeta_protocol::{DiskFullness, VERSION_6};
+use zonemeta_protocol::DiskFullness;
 use zonemeta_replication::row_keys::{STANDBY_ARCHIVE_FAMILY, TAIL_ARCHIVE_FAMILY};
 use zonemeta_storage::DiskSpace;
 
@@ -134,7 +134,6 @@ impl Worker {
             || self.space.fullness == DiskFullness::ExhaustedDuringRepair;
         let keeps_abandoned_data = || self.node.rebuild.keeps_abandoned_data();
         match level {
-            _ if self.context.cluster_version < VERSION_6 => level,
             DiskFullness::Full if keeps_abandoned_data() => DiskFullness::FullDuringRepair,
             DiskFullness::Exhausted if has_shortage || keeps_abandoned_data() => {
                 DiskFullness::ExhaustedDuringRepair
@@ -156,11 +155,10 @@ impl Worker {
             return;
         }
         self.context.space_limits.record_grant(now, self.context.node_id, grant);
-        if self.context.cluster_version >= VERSION_6 {
-            for peer in peers.iter().filter(|peer| peer.is_echoing(now)) {
-                let frame = PeerFrame(FrameBody::SpaceGrant(grant));
-                self.effect_buffer.effects.push(Effect::Send { to: peer.node_id, frame });
-            }
+
+        for peer in peers.iter().filter(|peer| peer.is_echoing(now)) {
+            let frame = PeerFrame(FrameBody::SpaceGrant(grant));
+            self.effect_buffer.effects.push(Effect::Send { to: peer.node_id, frame });
         }
     }
 }

@@ -106,15 +106,6 @@ fn erase_damaged_archive_once_two_voters_have_its_entries() {
 }
 
 #[test]
-fn archive_nothing_before_version_6() {
-    let Outage { mut cluster, follower, .. } =
-        start_with_standbys(|settings| settings.initial_cluster_version = 5);
-    cluster[follower].power_off();
-    write_large_records(&mut cluster, 100);
-    assert_eq!(sum_archive_bytes(&cluster), 0);
-}
-
-#[test]
 fn keep_archived_tail_through_damage_power_loss_and_installation() {
     for delay_ms in (0..10).map(|step| step * 60) {
         let (mut cluster, [_, successor, third]) = Cluster::start_with(0, force_checkpoints);

@@ -2,8 +2,8 @@
 
 use zonemeta_node::Input;
 use zonemeta_protocol::{
-    CatalogEntry, ControlRequest, ControlResponse, Directives, NodeId, Operation, Output, Rejection, Reply,
-    RequestBody, ShardId, ShardRequest, VERSION_6,
+    CatalogEntry, ControlRequest, ControlResponse, NodeId, Operation, Output, Rejection, Reply, RequestBody,
+    ShardId, ShardRequest,
 };
 
 use crate::harness::*;
@@ -13,9 +13,8 @@ fn deliver_reply(cluster: &mut Cluster, node_id: NodeId, reply: Reply) {
     cluster[node_id].send_input(0, Input::OperationResult(Ok(Output::Reply(Box::new(reply)))));
 }
 
-fn start_with_cached_bucket(cluster_version: u32) -> (Cluster, CatalogEntry) {
-    let (mut cluster, _) =
-        Cluster::start_with(0, |settings| settings.initial_cluster_version = cluster_version);
+fn start_with_cached_bucket() -> (Cluster, CatalogEntry) {
+    let (mut cluster, _) = Cluster::start();
     let entry = cluster.create_bucket("photos");
     for node_id in NODE_IDS {
         deliver_reply(
@@ -38,7 +37,7 @@ fn get_cached_entry(cluster: &mut Cluster, node_id: NodeId) -> Option<CatalogEnt
 
 #[test]
 fn keep_catalog_across_power_loss_of_all_nodes() {
-    let (mut cluster, entry) = start_with_cached_bucket(VERSION_6);
+    let (mut cluster, entry) = start_with_cached_bucket();
     NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].cycle_power());
     cluster.run_for(SECOND);
     for node_id in NODE_IDS {
@@ -48,7 +47,7 @@ fn keep_catalog_across_power_loss_of_all_nodes() {
 
 #[test]
 fn copy_catalog_from_another_node_after_wipe() {
-    let ((mut cluster, entry), wiped_id) = (start_with_cached_bucket(VERSION_6), NODE_IDS[2]);
+    let ((mut cluster, entry), wiped_id) = (start_with_cached_bucket(), NODE_IDS[2]);
     cluster[wiped_id].wipe_disk();
     cluster[wiped_id].operations.clear();
     cluster.run_for(3 * SECOND);
@@ -63,19 +62,6 @@ fn copy_catalog_from_another_node_after_wipe() {
     cluster[wiped_id].cycle_power();
     cluster.run_for(SECOND);
     assert_eq!(get_cached_entry(&mut cluster, wiped_id), Some(entry));
-}
-
-#[test]
-fn store_catalog_only_once_shards_reject_lost_buckets() {
-    for cluster_version in [VERSION_6 - 1, VERSION_6] {
-        let ((mut cluster, entry), restarted_id) = (start_with_cached_bucket(VERSION_6 - 1), NODE_IDS[2]);
-        cluster.send_directives(restarted_id, Directives { cluster_version, ..Directives::default() });
-        cluster.run_for(3 * SECOND);
-        cluster[restarted_id].cycle_power();
-        cluster.run_for(SECOND);
-        let expected_entry = (cluster_version == VERSION_6).then_some(entry);
-        assert_eq!(get_cached_entry(&mut cluster, restarted_id), expected_entry);
-    }
 }
 
 /// Restarts `node_id` with `catalog_bytes`, and passes its operations to the controller for 6 s.
@@ -125,7 +111,7 @@ fn refuse_new_bucket_names_beyond_the_memory_of_the_smallest_node() {
 #[test]
 #[should_panic(expected = "the catalog has outgrown")]
 fn known_issue_exceed_catalog_memory_that_is_lowered_below_the_existing_names() {
-    let (mut cluster, entry) = start_with_cached_bucket(VERSION_6);
+    let (mut cluster, entry) = start_with_cached_bucket();
     let small = find_controller_follower(&mut cluster);
     restart_with_catalog_memory(&mut cluster, small, 0);
     let is_cached = get_cached_entry(&mut cluster, small) == Some(entry);

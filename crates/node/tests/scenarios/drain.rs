@@ -1,7 +1,7 @@
 //! A node that is about to stop hands over its leaders.
 
 use zonemeta_protocol::{
-    ControlRequest, NodeId, Operation, Rejection, RequestBody, ShardId, ShardRequest, VERSION_6,
+    ControlRequest, NodeId, Operation, RequestBody, SUPPORTED_VERSIONS, ShardId, ShardRequest,
 };
 use zonemeta_replication::row_keys;
 
@@ -79,7 +79,7 @@ fn finish_drain_when_all_nodes_drain() {
 
 #[test]
 fn report_damaged_voter_until_its_repair() {
-    for version in [VERSION_6 - 1, VERSION_6] {
+    for version in SUPPORTED_VERSIONS {
         let (mut cluster, [.., third]) =
             Cluster::start_with(0, |settings| settings.initial_cluster_version = version);
         cluster.put_values(SHARD, 5, 1);
@@ -99,33 +99,16 @@ fn report_damaged_voter_until_its_repair() {
     }
 }
 
-/// A leader of 0.2.0 could not decode the frame, and would close the connection between the two nodes.
 #[test]
-fn relay_damage_report_only_from_version_6() {
-    for version in [VERSION_6 - 1, VERSION_6] {
+fn relay_damage_report() {
+    for version in SUPPORTED_VERSIONS {
         let (mut cluster, _) = Cluster::start_with(0, |settings| settings.initial_cluster_version = version);
         let leader = cluster.find_leader(ShardId::CONTROLLER).unwrap();
         let node_id = NODE_IDS.into_iter().find(|&node_id| node_id != leader).unwrap();
         let request = ShardRequest::Control(ControlRequest::ReportDamage { node_id, shard_ids: vec![SHARD] });
         let result = cluster.call_worker(node_id, RequestBody::Relay(ShardId::CONTROLLER, request.into()));
-        match version {
-            VERSION_6 => assert!(result.is_ok(), "result is {result:?}"),
-            _ => assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "result is {result:?}"),
-        }
+        assert!(result.is_ok(), "result is {result:?}");
     }
-}
-
-/// journal/drain-ignores-damaged-voter.md has the cause.
-#[test]
-#[should_panic(expected = "the controller's leader receives no damage report")]
-fn known_issue_ignore_relayed_damage_report_at_cluster_version_5() {
-    let (mut cluster, _) =
-        Cluster::start_with(0, |settings| settings.initial_cluster_version = VERSION_6 - 1);
-    let leader = cluster.find_leader(ShardId::CONTROLLER).unwrap();
-    let followers = Vec::from_iter(NODE_IDS.into_iter().filter(|&node_id| node_id != leader));
-    let report = ControlRequest::ReportDamage { node_id: followers[0], shard_ids: vec![SHARD] };
-    let body = RequestBody::Relay(ShardId::CONTROLLER, ShardRequest::Control(report).into());
-    cluster.call_worker(followers[1], body).expect("the controller's leader receives no damage report");
 }
 
 #[test]

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use zonemeta_protocol::{
-    Location, Mutation, NodeId, ObjectContent, Rejection, ShardId, ShardRequest, VERSION_6,
-};
+use zonemeta_protocol::{Location, Mutation, NodeId, ObjectContent, Rejection, ShardId, ShardRequest};
 use zonemeta_replication::row_keys;
 use zonemeta_storage::FileSystem;
 use zonemeta_storage::memory::EngineFaults;
@@ -215,10 +213,10 @@ fn known_issue_refuse_writes_when_a_zone_is_lost_and_another_has_no_space() {
 }
 
 /// The replica was promoted before its disk became full.
-fn put_while_abandoned_data_fills_the_disk_of_a_voter(cluster_version: u32) {
+#[test]
+fn accept_puts_while_abandoned_data_fills_the_disk_of_a_voter() {
     let (mut cluster, [leader, _, third]) = Cluster::start_with(0, |settings| {
         force_snapshots(settings);
-        settings.initial_cluster_version = cluster_version;
     });
     cluster.put_values(SHARD, 30, 1);
     let rule = cluster.network.hold_messages(SHARD, Kind::SnapshotOffer);
@@ -234,18 +232,6 @@ fn put_while_abandoned_data_fills_the_disk_of_a_voter(cluster_version: u32) {
     cluster[third].disk.fs.set_capacity(u64::MAX);
     cluster.assert_recovery();
     assert_eq!(result.map(drop), Ok(()), "the shard refused a put");
-}
-
-#[test]
-fn accept_puts_while_abandoned_data_fills_the_disk_of_a_voter() {
-    put_while_abandoned_data_fills_the_disk_of_a_voter(VERSION_6);
-}
-
-/// A node of 0.2.0 could not decode the heartbeat that reports a blocked repair.
-#[test]
-#[should_panic(expected = "the shard refused a put")]
-fn known_issue_refuse_puts_while_abandoned_data_fills_a_disk_before_the_upgrade() {
-    put_while_abandoned_data_fills_the_disk_of_a_voter(VERSION_6 - 1);
 }
 
 /// Returns the time in which a node with a disk of `disk_bytes` fetches 4 MiB of damaged rows.

@@ -1,11 +1,10 @@
 //! The explicit recovery of a shard that has lost two voters.
 
-use zonemeta_protocol::limits::MAX_STRIPE_COUNT;
 use zonemeta_protocol::{
-    BucketId, BucketLayout, BucketState, CatalogSummary, ClusterMap, ControlRequest, Directives, ERA_SHIFT,
-    MIN_RECOVERY_SILENCE, MapDelta, MissedSplit, NodeId, NodeInfo, NodeInspection, OldRowsOrder, Position,
-    Reconciliation, RecoveryOrder, Rejection, ReplicaMove, Reply, RequestBody, ShardChange, ShardDescriptor,
-    ShardId, ShardRequest, WriteOutcome,
+    BucketId, CatalogSummary, ClusterMap, ControlRequest, Directives, ERA_SHIFT, MIN_RECOVERY_SILENCE,
+    MapDelta, MissedSplit, NodeId, NodeInfo, NodeInspection, OldRowsOrder, Position, Reconciliation,
+    RecoveryOrder, Rejection, ReplicaMove, Reply, RequestBody, ShardChange, ShardDescriptor, ShardId,
+    ShardRequest, WriteOutcome,
 };
 use zonemeta_replication::{RangeClaims, row_keys};
 use zonemeta_storage::FileSystem;
@@ -56,19 +55,6 @@ fn put_version(cluster: &mut Cluster, shard_id: ShardId, key: &str) -> u64 {
         Ok(Reply::Outcome(WriteOutcome::Committed { version, .. })) => version,
         result => panic!("got {result:?}"),
     }
-}
-
-#[test]
-fn refuse_order_of_previous_release_for_object_shard_at_cluster_version_5() {
-    let (mut cluster, [leader, successor, third]) = Cluster::start_with(0, |settings| {
-        settings.initial_cluster_version = zonemeta_protocol::VERSION_6 - 1
-    });
-    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
-    let order = build_order(&mut cluster, SHARD, [third, leader, successor]);
-    let result = send_order(&mut cluster, third, order.clone());
-    assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "result is {result:?}");
-    let body = RequestBody::RecoverReplicaWithDeletions(Box::new(order), Vec::new());
-    assert_eq!(cluster.call_worker(third, body), Ok(Reply::RecoveryStarted));
 }
 
 #[test]
@@ -484,32 +470,6 @@ fn recover_or_erase_child_of_split_that_survivor_missed() {
     }
 }
 
-#[test]
-fn write_fence_of_order_to_parent_and_to_child_of_missed_split() {
-    let (mut cluster, [leader, successor, third]) = Cluster::start();
-    cluster.put_values_on_both_sides(1);
-    cluster.run_for(SECOND);
-    cluster[third].power_off();
-    let range = cluster.split_shard().range;
-    cluster[third].power_on();
-    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
-    let mut order = build_order(&mut cluster, SHARD, [third, leader, successor]);
-    order.missed_splits = vec![MissedSplit { child_id: CHILD, start: range.end.clone(), is_recovered: true }];
-    // The split divides a stripe of this bucket.
-    let (slot, bucket_id, _) = range.end.split().unwrap();
-    let mut layouts = (1..=MAX_STRIPE_COUNT).map(|stripe_count| BucketLayout::new(bucket_id, stripe_count));
-    let layout =
-        layouts.find(|layout| (0..layout.stripe_count).any(|index| layout.get_slot(index) == slot)).unwrap();
-    let (attempt, state) = (5, BucketState::Fenced);
-    let body = RequestBody::RecoverReplicaWithDeletions(Box::new(order), vec![(layout, attempt, state)]);
-    assert_eq!(cluster.call_worker(third, body), Ok(Reply::RecoveryStarted));
-    for (shard_id, position) in [(SHARD, range.start), (CHILD, range.end)] {
-        let request = ShardRequest::SetBucketState { position, layout, attempt: 1, state };
-        let reply = cluster.call_leader(shard_id, request);
-        assert!(matches!(reply, Ok(Reply::BucketState { attempt: 5, .. })), "shard {shard_id}: {reply:?}");
-    }
-}
-
 /// Lets the third voter miss a split, and catch up with the parent while the child's other voters are unreachable.
 /// Returns the child's descriptor and that voter.
 fn catch_up_without_child(is_split_forgotten: bool) -> (Cluster, ShardDescriptor, NodeId) {
@@ -706,7 +666,7 @@ fn fill_disk(cluster: &mut Cluster, node_id: NodeId) {
 
 #[test]
 fn recover_child_from_old_rows_after_the_disk_was_full() {
-    let (mut cluster, child, third) = start_with_old_rows(zonemeta_protocol::VERSION_6);
+    let (mut cluster, child, third) = start_with_old_rows(zonemeta_protocol::WIRE_VERSION);
     fill_disk(&mut cluster, third);
     assert!(cluster.has_record(third, UPPER_KEY), "the full disk has erased the child's rows");
     cluster[third].disk.fs.set_capacity(u64::MAX);
@@ -717,7 +677,7 @@ fn recover_child_from_old_rows_after_the_disk_was_full() {
 
 #[test]
 fn replace_old_rows_on_a_full_disk_once_their_shard_reaches_the_node() {
-    let (mut cluster, _, third) = start_with_old_rows(zonemeta_protocol::VERSION_6);
+    let (mut cluster, _, third) = start_with_old_rows(zonemeta_protocol::WIRE_VERSION);
     fill_disk(&mut cluster, third);
     cluster.network.remove_all_rules();
     cluster.wait_until("the child claims the rows", |cluster| cluster.find_replica(third, CHILD).is_some());
@@ -726,26 +686,25 @@ fn replace_old_rows_on_a_full_disk_once_their_shard_reaches_the_node() {
 
 #[test]
 fn recover_child_from_old_rows_before_the_upgrade() {
-    let (mut cluster, child, third) = start_with_old_rows(zonemeta_protocol::VERSION_6 - 1);
+    let (mut cluster, child, third) = start_with_old_rows(zonemeta_protocol::MIN_WIRE_VERSION);
     recover_child_from_old_rows(&mut cluster, child, third);
 }
 
-/// Restarts `node_id` twice. The first start leaves `start-nonces` unchanged, as one of 0.2.0 does.
+/// Restarts `node_id` twice. Before the second start, `start-nonces` lacks the first, as after one of 0.2.0.
 fn restart_with_downgrade(cluster: &mut Cluster, node_id: NodeId) {
     let path = cluster[node_id].settings.data_directory.join("start-nonces");
-    let contents = cluster[node_id].disk.fs.read_file(&path).unwrap();
     cluster[node_id].get_node().unwrap().engine.flush().unwrap();
     cluster[node_id].cycle_power();
     cluster.run_for(SECOND);
     assert!(cluster[node_id].get_workers()[0].has_old_rows());
-    cluster[node_id].disk.fs.replace_file(&path, &contents).unwrap();
+    cluster[node_id].disk.fs.replace_file(&path, &[]).unwrap();
     cluster[node_id].cycle_power();
     cluster.run_for(SECOND);
 }
 
 #[test]
 fn discard_old_rows_durably_after_a_downgrade() {
-    let (mut cluster, _, third) = start_with_old_rows(zonemeta_protocol::VERSION_6 - 1);
+    let (mut cluster, _, third) = start_with_old_rows(zonemeta_protocol::MIN_WIRE_VERSION);
     restart_with_downgrade(&mut cluster, third);
     cluster[third].cycle_power();
     cluster.run_for(SECOND);
@@ -757,9 +716,8 @@ fn discard_old_rows_durably_after_a_downgrade() {
 #[test]
 #[should_panic(expected = "the start needs free space")]
 fn known_issue_need_free_space_to_discard_old_rows_after_a_downgrade() {
-    let (mut cluster, _, third) = start_with_old_rows(zonemeta_protocol::VERSION_6 - 1);
+    let (mut cluster, _, third) = start_with_old_rows(zonemeta_protocol::MIN_WIRE_VERSION);
     let path = cluster[third].settings.data_directory.join("start-nonces");
-    let contents = cluster[third].disk.fs.read_file(&path).unwrap();
     cluster[third].get_node().unwrap().engine.flush().unwrap();
     cluster[third].power_off();
     let (settings, disk) = (&cluster[third].settings, &cluster[third].disk);
@@ -772,14 +730,14 @@ fn known_issue_need_free_space_to_discard_old_rows_after_a_downgrade() {
         zonemeta_node::open_node(settings, std::sync::Arc::new(disk.fs.clone()), &open_engine, seed).map(drop)
     };
     start_node(1001).unwrap();
-    // A start of 0.2.0 leaves the file unchanged.
-    disk.fs.replace_file(&path, &contents).unwrap();
+    // The file lacks the latest start, as after one of 0.2.0.
+    disk.fs.replace_file(&path, &[]).unwrap();
     start_node(1002).expect("the start needs free space");
 }
 
 #[test]
 fn keep_rows_that_a_replica_has_claimed_during_a_downgrade() {
-    let (mut cluster, _, third) = start_with_old_rows(zonemeta_protocol::VERSION_6 - 1);
+    let (mut cluster, _, third) = start_with_old_rows(zonemeta_protocol::MIN_WIRE_VERSION);
     let engine = cluster[third].get_node().unwrap().engine.clone();
     let list_key = [&[row_keys::REPLICA_FAMILY][..], &[0xFF; 8], &[4]].concat();
     let mut builder = zonemeta_storage::WriteBatchBuilder::default();
@@ -792,18 +750,6 @@ fn keep_rows_that_a_replica_has_claimed_during_a_downgrade() {
     assert!(!cluster[third].get_workers()[0].has_old_rows());
     assert!(cluster.has_record(third, UPPER_KEY), "the voter has erased the rows of its replica");
     cluster.assert_shard_recovery(CHILD);
-}
-
-/// journal/removed-parent-erases-unknown-child.md has the cause.
-#[test]
-#[should_panic(expected = "the voter has erased the child's rows")]
-fn known_issue_erase_rows_of_missed_split_before_the_upgrade() {
-    let (mut cluster, [.., third]) = Cluster::start_with(0, |settings| {
-        settings.initial_cluster_version = zonemeta_protocol::VERSION_6 - 1
-    });
-    split_without_voter(&mut cluster, third);
-    move_to_new_node(&mut cluster, SHARD, third);
-    remove_parent_with_stale_map(&mut cluster, third);
 }
 
 #[test]

@@ -242,36 +242,6 @@ fn reject_waiver_of_earlier_outage() {
     assert_rejection(&mut cluster, waiver);
 }
 
-/// Release 0.2.0 sends `WaiveNode`, which names no outage.
-#[test]
-fn refuse_unconditional_waiver_that_may_be_from_an_earlier_outage() {
-    let (mut cluster, [first, second, waived]) = Cluster::start();
-    let send_waivers = |cluster: &mut Cluster| {
-        [first, second]
-            .map(|node_id| cluster.call_worker(node_id, RequestBody::WaiveNode { node_id: waived }))
-    };
-    cluster[waived].power_off();
-    cluster.run_for(SECOND);
-    _ = send_waivers(&mut cluster);
-    cluster[waived].power_on();
-    cluster.assert_recovery();
-
-    // Only `waived` keeps the put.
-    let old_disk = cluster[first].disk.copy_image();
-    cluster.network.hold_packets(move |header| header.to == second && header.kind == Kind::Append);
-    cluster.put_value(SHARD, "key", 1);
-    cluster[waived].power_off();
-    cluster[first].replace_disk(old_disk);
-    cluster[second].cycle_power();
-    cluster.network.remove_all_rules();
-    cluster.run_for(10 * SECOND);
-    assert_eq!(cluster.find_leader(SHARD), None);
-    let results = send_waivers(&mut cluster);
-    cluster.run_for(10 * SECOND);
-    assert!(cluster.find_leader(SHARD).is_none(), "the delayed waiver ended the wait of a later outage");
-    assert!(results.iter().all(|result| matches!(result, Err(Rejection::InvalidArgument(_)))), "{results:?}");
-}
-
 #[test]
 fn request_retry_of_waiver_while_new_peer_may_still_answer() {
     let (mut cluster, [leader, _, third]) = Cluster::start();

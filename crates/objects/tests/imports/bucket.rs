@@ -170,6 +170,15 @@ impl Bucket {
         collected
     }
 
+    /// Starts a leader with the state that 0.2.0 stores, which lacks the last field.
+    pub fn migrate_from_version_5(&mut self) {
+        self.shard.run_ticks(1);
+        let state = &mut self.shard.machine_state;
+        assert_eq!(state.split_off(state.len() - 1), [0][..]);
+        self.shard.change_leader();
+        self.shard.run_ticks(1);
+    }
+
     /// Leaves the rows that 0.2.0 writes.
     pub fn erase_tombstones(&mut self) {
         let (engine, mut builder) = (&self.shard.engine, WriteBatchBuilder::default());

@@ -74,43 +74,33 @@ fn refuse_collected_bytes_of_a_deleted_bucket_from_a_cluster_that_was_restored_f
 #[test]
 fn refuse_collected_bytes_in_a_bucket_that_the_previous_release_recreated() {
     let mut bucket = Bucket::new(false, 0);
-    bucket.shard.cluster_version = MIN_WIRE_VERSION;
     assert_eq!(bucket.restore_version(KEY, &build_import(10, 10, 10, &[1])), Imported);
     bucket.delete_key(KEY, None);
     bucket.collect_garbage();
+    bucket.erase_tombstones();
     bucket.shard.change_leader();
     bucket.recreate_bucket();
-    bucket.shard.cluster_version = VERSION_6;
+    bucket.migrate_from_version_5();
     let result = bucket.import_version(KEY, &build_import(20, 20, 20, &[1]));
     assert_eq!(result, Refused, "collected bytes were imported");
 }
 
 #[test]
 fn undo_no_delete_that_the_previous_release_executed() {
-    for cluster_version in [MIN_WIRE_VERSION, VERSION_6] {
-        let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[]));
-        bucket.shard.cluster_version = MIN_WIRE_VERSION;
-        assert_eq!(bucket.restore_version("key", &import), Imported);
-        bucket.delete_key("key", None);
-        bucket.erase_tombstones();
-        bucket.shard.cluster_version = cluster_version;
-        bucket.shard.change_leader();
-        bucket.expire_outcomes();
-        assert_ne!(bucket.import_version("key", &import), Imported, "the import undid the delete");
-        assert_eq!(bucket.restore_version("key", &import), Imported);
-    }
+    let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[]));
+    assert_eq!(bucket.restore_version("key", &import), Imported);
+    bucket.delete_key("key", None);
+    bucket.erase_tombstones();
+    bucket.migrate_from_version_5();
+    bucket.expire_outcomes();
+    assert_ne!(bucket.import_version("key", &import), Imported, "the import undid the delete");
+    assert_eq!(bucket.restore_version("key", &import), Imported);
 }
 
 #[test]
 fn import_into_a_bucket_that_was_created_after_the_upgrade() {
     let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[1]));
-    bucket.shard.cluster_version = MIN_WIRE_VERSION;
-    bucket.shard.run_ticks(1);
-    // 0.2.0 refuses a machine state with further fields.
-    let previous_length = bucket.shard.machine_state.len();
-    bucket.shard.cluster_version = VERSION_6;
-    bucket.shard.run_ticks(1);
-    assert!(bucket.shard.machine_state.len() > previous_length);
+    bucket.migrate_from_version_5();
     let upgraded_at_s = (bucket.shard.now.wall_ms / 1000) as u32;
     bucket.shard.advance_time(RETENTION_MS);
     bucket.shard.change_leader();
@@ -236,18 +226,14 @@ fn report_the_imported_revision_as_the_outcome() {
 
 #[test]
 fn apply_a_relocation_from_a_newer_export() {
-    for (is_versioned, cluster_version) in [(false, MIN_WIRE_VERSION), (false, VERSION_6), (true, VERSION_6)]
-    {
+    for is_versioned in [false, true] {
         let mut bucket = Bucket::new(is_versioned, RESTORED_FLOOR);
-        bucket.shard.cluster_version = cluster_version;
         if is_versioned {
             bucket.put_volumes(KEY, &[9]);
         }
         let [first, second, third] = [1, 2, 3].map(|number| build_import(5, 5 + number, 1, &[number]));
-        let import_version =
-            if cluster_version < VERSION_6 { Bucket::restore_version } else { Bucket::import_version };
-        assert_eq!(import_version(&mut bucket, KEY, &first), Imported);
-        assert_eq!(import_version(&mut bucket, KEY, &second), Imported);
+        assert_eq!(bucket.import_version(KEY, &first), Imported);
+        assert_eq!(bucket.import_version(KEY, &second), Imported);
         assert_eq!([&first, &second].map(|import| bucket.import_version(KEY, import)), [Skipped; 2]);
         assert_eq!(bucket.export_key(KEY).last(), Some(&second));
         assert_eq!(bucket.collect_garbage(), build_locations(&[1]));

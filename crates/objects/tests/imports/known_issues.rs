@@ -1,7 +1,5 @@
 //! Open bugs of imports. Each test asserts the promised behavior, and is expected to fail.
 
-use zonemeta_protocol::{MIN_WIRE_VERSION, VERSION_6};
-
 use crate::bucket::ImportResult::Imported;
 use crate::bucket::*;
 use crate::retention::delete_long_keys;
@@ -24,10 +22,7 @@ fn known_issue_refuse_a_long_import_after_a_shard_discarded_its_tombstones() {
 #[should_panic(expected = "a new bucket refuses the import")]
 fn known_issue_refuse_a_restore_just_after_the_upgrade() {
     let mut bucket = Bucket::new(false, RESTORED_FLOOR);
-    for cluster_version in [MIN_WIRE_VERSION, VERSION_6] {
-        bucket.shard.cluster_version = cluster_version;
-        bucket.shard.run_ticks(1);
-    }
+    bucket.migrate_from_version_5();
     bucket.shard.advance_time(60_000);
     bucket.created_at_s = (bucket.shard.now.wall_ms / 1000) as u32;
     let result = bucket.import_version("key", &build_import(1, 1, 1, &[1]));

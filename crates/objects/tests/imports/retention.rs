@@ -1,6 +1,5 @@
 //! The bound on the space of tombstones.
 
-use zonemeta_objects::rows::BUCKET_FAMILY;
 use zonemeta_protocol::*;
 
 use crate::bucket::ImportResult::{Imported, Refused, Skipped};
@@ -67,22 +66,6 @@ fn purge_the_tombstones_of_a_deleted_bucket() {
     bucket.shard.change_leader();
     bucket.shard.run_ticks(3);
     assert_eq!(bucket.shard.count_tombstones(), 0);
-}
-
-#[test]
-fn record_a_collection_for_the_previous_release_below_cluster_version_6() {
-    let mut bucket = Bucket::new(false, 0);
-    bucket.shard.cluster_version = MIN_WIRE_VERSION;
-    bucket.put_volumes("key", &[1]);
-    bucket.delete_key("key", None);
-    let read_bounds = |bucket: &Bucket| {
-        codec::decode::<([u8; STRIPE_PREFIX_BYTES], [u64; 2])>(&bucket.shard.list_rows(BUCKET_FAMILY)[0])
-            .unwrap()
-            .1
-    };
-    assert_eq!(read_bounds(&bucket), [u64::MAX, 0]);
-    bucket.collect_garbage();
-    assert_eq!(read_bounds(&bucket), [0, u64::MAX]);
 }
 
 #[test]

@@ -9,7 +9,6 @@
 //! does not ask every replica that can lead.
 
 use raft::prelude::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, Message};
-use zonemeta_protocol::VERSION_6;
 
 use super::{OutgoingMessage, RaftNode, RaftRole, conversion};
 use crate::ReplicaId;
@@ -44,12 +43,6 @@ impl RaftNode {
         self.membership = membership.clone();
         self.standby_matches.retain(|&id, _| membership.find_standby(id).is_some());
         self.commit_by_quorum();
-    }
-
-    /// Whether this replica counts the shared vote only with both standbys, so that its quorums remain quorums if one
-    /// is rolled back. Before version 6, a standby's rollback check may take a suspended link for a voter's answer.
-    pub fn needs_both_standbys(&self) -> bool {
-        self.cluster_version < VERSION_6 && self.membership.is_unknown_to_standbys(self.get_replica_id())
     }
 
     /// Returns the last entry that this leader may send to a standby.
@@ -93,18 +86,15 @@ impl RaftNode {
         if self.get_role() != RaftRole::Leader || self.get_commit_index() == self.get_last_index() {
             return;
         }
-        let needs_both_standbys = self.needs_both_standbys();
         let raft = &mut self.node.raft;
         let term = raft.term;
-        let index = self.membership.find_leader_quorum_value(needs_both_standbys, |member| {
-            match raft.prs().get(member.id.0) {
-                Some(progress) => progress.matched,
-                None => self
-                    .standby_matches
-                    .get(&member.id)
-                    .filter(|matched| matched.0 == term)
-                    .map_or(0, |matched| matched.1),
-            }
+        let index = self.membership.find_quorum_value(|member| match raft.prs().get(member.id.0) {
+            Some(progress) => progress.matched,
+            None => self
+                .standby_matches
+                .get(&member.id)
+                .filter(|matched| matched.0 == term)
+                .map_or(0, |matched| matched.1),
         });
         // Standbys can elect a rolled-back voter without this leader's rollback check, so its answer to theirs must cover its commits.
         let index =
@@ -123,9 +113,8 @@ impl RaftNode {
         };
         let votes = self.node.raft.prs().votes();
         let has_quorum = |is_missing_granted| {
-            self.membership.find_leader_quorum_value(self.needs_both_standbys(), |member| {
-                votes.get(&member.id.0).copied().unwrap_or(is_missing_granted)
-            })
+            self.membership
+                .find_quorum_value(|member| votes.get(&member.id.0).copied().unwrap_or(is_missing_granted))
         };
         let (term, reject_hint) = match (has_quorum(false), has_quorum(true)) {
             (true, _) => (request_term, None),

@@ -45,7 +45,6 @@ pub(crate) struct RaftNode {
     standby_matches: BTreeMap<ReplicaId, (u64, u64)>,
     /// The latest vote request, until the standbys may have it.
     standby_vote_request: Option<RaftMessage>,
-    pub cluster_version: u32,
 }
 
 impl RaftNode {
@@ -78,7 +77,6 @@ impl RaftNode {
             membership: membership.clone(),
             standby_matches: BTreeMap::new(),
             standby_vote_request: None,
-            cluster_version: 0,
         }
     }
 

@@ -20,7 +20,7 @@ impl RaftNode {
     /// acknowledges no entry and refuses a snapshot from before its log, so without this the two could never commit.
     ///
     /// The follower may have learned of a later term's commit without entering that term, so the index alone does not
-    /// identify the entry. A follower of 0.2.0 sends no `commit_term`, and is ignored.
+    /// identify the entry.
     pub fn learn_commit_index(&mut self, response: &RaftMessage) {
         if self.get_role() == RaftRole::Leader
             && response.term == self.get_term()

@@ -357,9 +357,6 @@ impl Replica {
     /// Runs the timers. Returns whether any is still needed; if not, none is until the next input.
     pub fn handle_tick(&mut self, context: &mut ReplicaContext) -> bool {
         self.request_postponed_removal(context);
-        if self.leadership.is_some() && self.must_yield_to_other_voter(context) {
-            self.step_down(context);
-        }
         if self.leadership.is_none() {
             return self.tick_campaign(context) | self.tick_tail_handoff(context);
         }

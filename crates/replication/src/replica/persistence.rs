@@ -23,7 +23,6 @@ impl Replica {
     /// proposals of the current term.
     pub fn advance(&mut self, context: &mut ReplicaContext) -> StorageResult<usize> {
         let mut proposal_count = 0;
-        self.raft.cluster_version = context.cluster_version;
         self.classify_followers(context);
         while self.raft.has_ready() || self.count_vote_responses(context) {
             let ready = self.raft.take_ready();

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_range};
 use zonemeta_protocol::{
     DiskId, ERA_SHIFT, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInspection, OldRowsOrder,
-    PositionRange, RecoveryOrder, ReplicaInspection, ShardDescriptor, ShardId, StandbyInspection, VERSION_6,
+    PositionRange, RecoveryOrder, ReplicaInspection, ShardDescriptor, ShardId, StandbyInspection,
     VoterIdentity,
 };
 use zonemeta_storage::{StorageResult, WriteBatchBuilder, intersect_spans};
@@ -20,7 +20,6 @@ use super::{ChildReplica, Replica};
 use crate::log_record::EntryId;
 use crate::membership::{Member, Membership, Role};
 use crate::message::Body;
-use crate::quorum::QuorumRule;
 use crate::range_claims::OldRows;
 use crate::replica_rows::{AppliedState, INITIAL_ENTRY, ReplicaHeader};
 use crate::{ReplicaContext, row_keys};
@@ -59,15 +58,10 @@ impl Replica {
             replica_id: voter.id.0,
         };
         let list_voters = |excluded| membership.iter_half(excluded).map(identify_voter).collect();
-        // Without the absent voter, the majority of the shared vote is both standbys.
-        let is_counted = |rule: QuorumRule, member: &Member| {
-            !(self.raft.needs_both_standbys() && rule.is_absent(member.id))
-        };
-        let standby_rules =
-            membership.iter_quorum_rules().filter(|_| membership.are_standbys_voting()).map(|rule| {
-                let votes = rule.iter_votes().map(|vote| vote.filter(move |member| is_counted(rule, member)));
-                votes.map(|vote| vote.map(identify_voter).collect()).collect()
-            });
+        let standby_rules = membership
+            .iter_quorum_rules()
+            .filter(|_| membership.are_standbys_voting())
+            .map(|rule| rule.iter_votes().map(|vote| vote.map(identify_voter).collect()).collect());
         ReplicaInspection {
             replica_id: self.header.replica_id.0,
             descriptor: self.header.descriptor.clone(),
@@ -217,9 +211,7 @@ impl Replica {
         order: &OldRowsOrder,
     ) -> Option<Bytes> {
         let ShardDescriptor { id, generation, range, next_id, nodes, .. } = &order.descriptor;
-        // Only the reconciliation of version 6 puts the versions of an empty shard above the lost ones.
-        let is_valid = (!order.is_empty || context.cluster_version >= VERSION_6)
-            && (1..=MAX_INTEGER).contains(&id.0)
+        let is_valid = (1..=MAX_INTEGER).contains(&id.0)
             && *generation < MAX_ERA << ERA_SHIFT
             && nodes.len() == context.map.controller.nodes.len()
             && range.start < range.end

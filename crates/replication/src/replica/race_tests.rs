@@ -12,7 +12,6 @@ use super::Replica;
 use crate::log_record::{EntryId, StoredEntry};
 use crate::membership::{MembershipChange, Role};
 use crate::message::{Body, Kind, RaftMessage};
-use crate::quorum::StandbyPhase;
 use crate::replica_rows::INITIAL_ENTRY;
 use crate::rollback::{LocalVoter, RollbackMessage};
 use crate::snapshot::{SnapshotChunk, SnapshotOffer};
@@ -222,18 +221,4 @@ fn await_the_new_voter_in_the_answer_of_a_replica_whose_tail_start_is_unflushed(
     }
     assert!(!replica.is_current(&context));
     assert!(replica.iter_queried_nodes(&context).any(|node_id| node_id == NodeId(4)));
-}
-
-#[test]
-fn report_both_standbys_as_needed_by_the_absent_voter_before_version_6() {
-    for (cluster_version, expected_count) in [(5, 2), (6, 3)] {
-        let (mut replica, context) = start_voter(3, &[]);
-        let (absent, nodes) = (replica.get_replica_id(), [4, 5].map(|id| (NodeId(id), DiskId(id.into()))));
-        let membership = &mut replica.header.membership;
-        membership.apply_change(MembershipChange::AddStandbys { absent, nodes });
-        membership.apply_change(MembershipChange::SetStandbyPhase(StandbyPhase::Voting));
-        replica.raft.set_membership(membership);
-        replica.raft.cluster_version = cluster_version;
-        assert_eq!(replica.inspect_replica(&context).standby_rules[0][2].len(), expected_count);
-    }
 }

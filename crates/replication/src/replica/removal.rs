@@ -4,7 +4,7 @@
 //! it in answer to any message from the removed one. An idle replica sends nothing, so it asks once its own
 //! membership or the node's copy of the map no longer lists it.
 
-use zonemeta_protocol::{NodeId, Position, PositionRange, ShardDescriptor, VERSION_6};
+use zonemeta_protocol::{NodeId, Position, PositionRange, ShardDescriptor};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::Replica;
@@ -25,11 +25,8 @@ impl Replica {
 
     pub(super) fn announce_removal(&self, context: &mut ReplicaContext, id: ReplicaId) {
         let split_entries = self.header.split_entries.clone();
-        let body = if context.cluster_version >= VERSION_6 {
-            Body::RemovedWithRange { split_entries, range_end: self.header.descriptor.range.end.clone() }
-        } else {
-            Body::Removed { split_entries }
-        };
+        let body =
+            Body::RemovedWithRange { split_entries, range_end: self.header.descriptor.range.end.clone() };
         self.send_body(context, id, body);
     }
 

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use zonemeta_liveness::PeerView;
-use zonemeta_protocol::{DiskFullness, MonotonicTime, VERSION_6};
+use zonemeta_protocol::{DiskFullness, MonotonicTime};
 use zonemeta_storage::StorageResult;
 
 use super::Replica;
@@ -174,8 +174,7 @@ impl Replica {
             // These chunks build on the rows, which may include some that a sender can no longer read. A few changes,
             // or the writes during an earlier round, are not worth a full copy.
             _ => {
-                context.cluster_version >= VERSION_6
-                    && self.has_two_intact_sources(context)
+                self.has_two_intact_sources(context)
                     && offer.round_count == 0
                     && receiver.received_bytes >= context.settings.snapshot_commit_bytes
             }

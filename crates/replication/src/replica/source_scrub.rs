@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
-use zonemeta_protocol::{MonotonicTime, Position, VERSION_6};
+use zonemeta_protocol::{MonotonicTime, Position};
 use zonemeta_storage::intersect_spans;
 
 use super::Replica;
@@ -35,10 +35,8 @@ struct ScrubRequest {
 
 impl Replica {
     /// Returns whether two live voters of the latest offer have scrubbed their rows. Call repeatedly until they have.
-    /// A node of 0.2.0 cannot, so the result is false below cluster version 6.
     pub fn poll_source_scrub(&mut self, context: &mut ReplicaContext) -> bool {
-        let Some(offer) = self.latest_offer.as_deref().filter(|_| context.cluster_version >= VERSION_6)
-        else {
+        let Some(offer) = self.latest_offer.as_deref() else {
             return false;
         };
         let now = context.now.monotonic;

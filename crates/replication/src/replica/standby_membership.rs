@@ -19,15 +19,6 @@ impl Replica {
         self.header.membership.find_voter_majority_value(|voter| self.is_voter_current(context, voter))
     }
 
-    /// Whether this replica needs both standbys, and only another voter could commit with the live nodes.
-    pub(super) fn must_yield_to_other_voter(&self, context: &ReplicaContext) -> bool {
-        let (membership, id) = (&self.header.membership, self.header.replica_id);
-        let is_live = |member: &Member| member.id == id || Self::is_member_reachable(context, member);
-        self.raft.needs_both_standbys()
-            && membership.find_quorum_value(is_live)
-            && !membership.find_leader_quorum_value(true, is_live)
-    }
-
     /// Whether the standby on the learner's node can leave before the promotion. It cannot if the learner is to be
     /// the second voter that is live and loses no packets. It need not if the learner replaces the absent voter.
     pub(super) fn must_standbys_leave_first(&self, context: &ReplicaContext, learner: &Member) -> bool {

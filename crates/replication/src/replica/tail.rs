@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{MonotonicTime, NodeId, VERSION_6};
+use zonemeta_protocol::{MonotonicTime, NodeId};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::leadership::Follower;
@@ -59,7 +59,7 @@ pub(crate) enum TailMessage {
         last_entry: EntryId,
         matched_index: u64,
     },
-    /// Like `Grant`, but starts no tail: only a replica that has `committed` accepts. Requires [`VERSION_6`].
+    /// Like `Grant`, but starts no tail: only a replica that has `committed` accepts.
     Continuation {
         term: u64,
         committed: EntryId,
@@ -233,10 +233,7 @@ impl Replica {
         (self.header.membership.find_role(Role::Outgoing).is_none()
             && self.has_applied_entry(third.member.id)
             && self.get_matched_index(id) < raft.get_last_index()
-            && (follower.tail_grant.is_some()
-                || (is_third_complete || context.cluster_version >= VERSION_6)
-                    && is_far_behind()
-                    && !has_pending_split()))
+            && (follower.tail_grant.is_some() || is_far_behind() && !has_pending_split()))
         .then_some((follower, is_third_complete))
     }
 

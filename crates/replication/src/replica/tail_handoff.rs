@@ -92,15 +92,10 @@ impl TailSource<'_> {
 }
 
 impl Replica {
-    /// A voter that needs both standbys may be unable to lead too.
-    fn may_be_unelectable(&self) -> bool {
-        self.header.is_installing || self.raft.needs_both_standbys()
-    }
-
     /// Announces the end of an unelectable replica's log while it has no leader. A voter that lacks that entry may not
     /// be current, and then sends no pre-vote to answer. Returns whether it announces.
     pub(super) fn tick_tail_handoff(&mut self, context: &mut ReplicaContext) -> bool {
-        if !self.may_be_unelectable()
+        if !self.header.is_installing
             || self.leadership.is_some()
             || self.election.get_bound_leader().is_some()
         {
@@ -137,7 +132,7 @@ impl Replica {
     }
 
     pub(super) fn announce_tail(&self, context: &mut ReplicaContext, to: ReplicaId) {
-        if self.may_be_unelectable() {
+        if self.header.is_installing {
             self.send_body(context, to, self.get_tail_source().build_announcement());
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{DiskId, NodeId, VERSION_6};
+use zonemeta_protocol::{DiskId, NodeId};
 
 use super::{DelegatedState, LocalVoter, ReplicaKey, VoterState};
 use crate::message::Body;
@@ -20,7 +20,7 @@ pub(crate) enum RollbackMessage {
         delegated_states: Vec<DelegatedState>,
     },
     Delegation(DelegatedState),
-    /// Replaces `Answer` for a standby, which uses no delegated state. Requires [`VERSION_6`].
+    /// Replaces `Answer` for a standby, which uses no delegated state.
     AnswerToStandby {
         nonce: u64,
         state: VoterState,
@@ -129,7 +129,7 @@ impl ReplicaContext {
             None => VoterState::default(),
         };
         let (nonce, change_horizon) = (query.nonce, state.change_horizon);
-        let answer = if from.is_standby() && self.cluster_version >= VERSION_6 {
+        let answer = if from.is_standby() {
             RollbackMessage::AnswerToStandby { nonce, state, change_horizon }
         } else {
             RollbackMessage::Answer { nonce, state, delegated_states }

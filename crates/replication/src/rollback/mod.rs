@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use zonemeta_liveness::{Suspension, SuspensionKey, SuspensionView};
-use zonemeta_protocol::{MonotonicTime, NodeId, PositionRange, ShardDescriptor, ShardId, VERSION_6};
+use zonemeta_protocol::{MonotonicTime, NodeId, PositionRange, ShardDescriptor, ShardId};
 
 use self::check::RollbackCheck;
 pub(crate) use self::check::{Bound, Configuration, DelegatedState, LogEnd, VoterState};
@@ -327,10 +327,7 @@ impl ReplicaContext {
         for &key in &keys {
             let covered = self.rollback.logged_coverage.get(&key);
             let is_new = |key: &ReplicaKey| covered.is_none_or(|covered| !covered.contains_key(key));
-            // The rollback check of 0.2.0 would take the suspension of one link for a voter's answer.
-            let standby_keys = standbys
-                .iter_current_keys(self)
-                .filter(|key| self.cluster_version >= VERSION_6 && is_new(key));
+            let standby_keys = standbys.iter_current_keys(self).filter(is_new);
             let new_replicas = Vec::from_iter(
                 replicas.clone().filter(|replica| is_new(&replica.get_key()) && replica.is_current(self)),
             );
@@ -367,7 +364,7 @@ impl ReplicaContext {
             let (voter_id, term) = replica.find_complete_voter(suspension.peer_id)?;
             Some(CompleteVoter { observer: replica.get_key(), suspension, voter_id, term })
         }));
-        if !voters.is_empty() && self.cluster_version >= VERSION_6 {
+        if !voters.is_empty() {
             self.rollback.logged_complete_voters.extend(&voters);
             self.append_log_record(&LogRecord::CompleteVoters(voters));
         }

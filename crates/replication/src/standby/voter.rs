@@ -5,7 +5,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
     ClusterMap, DiskFullness, ERA_SHIFT, MonotonicTime, NodeId, Position, ShardId, StandbyInspection,
-    VERSION_6,
 };
 use zonemeta_storage::{KeySpan, StorageResult};
 
@@ -283,11 +282,9 @@ impl Standby {
     }
 
     /// Whether this standby does not vote yet, and its node may be switched off once the controller knows of no standby
-    /// on it. Before version 6, the leader may not choose another node.
+    /// on it.
     fn is_refusing(&self, context: &ReplicaContext) -> bool {
-        context.is_drained
-            && context.cluster_version >= VERSION_6
-            && !self.header.configuration.membership.are_standbys_voting()
+        context.is_drained && !self.header.configuration.membership.are_standbys_voting()
     }
 
     /// Returns the index up to which the log is the leader's.

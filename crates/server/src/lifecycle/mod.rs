@@ -2,6 +2,7 @@
 
 pub(crate) mod join;
 pub(crate) mod member;
+mod migration_guard;
 pub(crate) mod process;
 mod read_errors;
 pub(crate) mod startup;

@@ -15,6 +15,7 @@ use crate::frontend::start_node_frontend;
 use crate::host::ProcessState;
 use crate::lifecycle::join::join_cluster;
 use crate::lifecycle::member::{NodeSockets, run_member};
+use crate::lifecycle::migration_guard::verify_cluster_is_stopped;
 use crate::lifecycle::process::{drain_node, exit_with_error, install_handlers};
 use crate::lifecycle::read_errors::retry_read_errors;
 use crate::liveness::heartbeat_codec::HeartbeatCodec;
@@ -40,6 +41,7 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     let http_address = resolve_listen_address("http_address", &config.http_address, has_tls)?;
     let (tls, heartbeat_codec) = load_credentials(&config)?;
     let _lock = lock_data_directory(&config.data_directory)?;
+    verify_cluster_is_stopped(&config, tls.as_ref())?;
     let http_listener = bind_listener(http_address)?;
     let sockets = NodeSockets {
         listener: bind_listener(listen_address)?,

@@ -10,9 +10,9 @@ use zonemeta_client::{Client, ForwardedRequest, Forwarder, Options, PROXY_REFUSA
 use zonemeta_http::MAX_TIMEOUT_MS;
 use zonemeta_protocol::codec::Positional;
 use zonemeta_protocol::{
-    EncodedOperation, Output, ProxyRouting, Rejection, Reply, Request, RequestBody, Response,
+    EncodedOperation, Hello, Output, ProxyRouting, Rejection, Reply, Request, RequestBody, Response,
 };
-use zonemeta_transport::{FrameReader, FrameSender, Role, SendError, TransportError, accept_proxy_caller};
+use zonemeta_transport::{FrameReader, FrameSender, Role, SendError, TransportError, accept};
 
 use super::Proxy;
 use crate::frontend::{Monitored, RequestWeight, load, read_tcp_info};
@@ -62,10 +62,11 @@ impl Proxy {
         let descriptor = socket.as_raw_fd();
         // The caller must be able to verify the cluster of everything that this connection will carry.
         let Some(&cluster_id) = self.cluster_id.get() else { return };
+        let hello = Hello::new(Some(cluster_id), None);
         let admission = frontend.admit_connection(
             &frontend.native_connection_limit,
             socket,
-            |socket| accept_proxy_caller(socket, cluster_id, frontend.get_tls()),
+            |socket| accept(socket, &hello, frontend.get_tls()),
             |stream| stream.remote_role,
         );
         let Some((stream, _permit)) = admission.await else { return };

@@ -96,7 +96,7 @@ impl World {
                 return Ok(());
             }
         }
-        if self.call_node(client, plan.survivor, plan.build_order_request(Vec::new()))?.is_err() {
+        if self.call_node(client, plan.survivor, plan.build_order_request())?.is_err() {
             return Ok(());
         }
         self.activity.add_count("recoveries_from_old_rows", (plan.order.replica_id == 0).into());

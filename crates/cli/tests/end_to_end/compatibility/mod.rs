@@ -13,12 +13,12 @@ use jiff::Timestamp;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use zonemeta_protocol::{Hello, WIRE_VERSION};
-use zonemeta_transport::{DialOptions, dial};
+use zonemeta_transport::{DialOptions, accept, dial};
 
 use self::calls::Call;
 use crate::cluster::DevCluster;
 use crate::http::{HttpClient, get_string};
-use crate::process::{TIMEOUT, run_command, wait_until};
+use crate::process::{PROGRAM, TIMEOUT, build_command, run_command, wait_until};
 
 const ARCHIVE_NAME: &str = "cluster.tar.gz";
 const CALLS_NAME: &str = "calls.jsonl";
@@ -60,8 +60,8 @@ fn extract_fixture(fixture: &Path) -> TempDir {
     directory
 }
 
-/// Returns a cluster with the data of 0.2.0, before `admin upgrade`.
-pub fn start_cluster_at_version_5() -> DevCluster {
+/// Returns a cluster with the data of 0.2.0, at cluster version 6.
+pub fn start_migrated_cluster() -> DevCluster {
     DevCluster::start_in_directory(extract_fixture(&get_fixtures_directory().join("0.2.0")), NODE_NAMES.len())
 }
 
@@ -88,6 +88,12 @@ fn check_fixture(fixture: &Path) {
     // A clock that precedes the stored shard time generates expired request IDs.
     if objects.iter().all(is_in_the_past) {
         check_new_versions(&client, &objects);
+    }
+    let migrated_objects = parse_export_lines(&export_cluster(&cluster), "object");
+    upgrade_cluster(&cluster);
+    assert!(parse_export_lines(&export_cluster(&cluster), "object") == migrated_objects);
+    if objects.iter().all(is_in_the_past) {
+        check_new_versions(&client, &migrated_objects);
     }
     assert_eq!(list_disk_directories(cluster.get_directory()), stored_disks, "a node abandoned its disk");
     drop(cluster);
@@ -143,14 +149,45 @@ fn open_the_fixture_of_each_release() {
     fixtures.iter().for_each(|fixture| check_fixture(fixture));
 }
 
-#[tokio::test]
-async fn return_from_upgrade_only_once_every_node_uses_the_new_version() {
-    let cluster = start_cluster_at_version_5();
-    cluster.wait_until_replicated();
+fn upgrade_cluster(cluster: &DevCluster) {
     wait_until(|| {
         let output = cluster.run_admin("upgrade");
         if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_rolling_upgrade_from_cluster_version_5_and_change_nothing() {
+    for wire_version in [5, 6] {
+        let directory = extract_fixture(&get_fixtures_directory().join("0.2.0"));
+        let data_directory = directory.path().join("node-1/data");
+        let read_files =
+            || ["identity", "cluster-version"].map(|name| fs::read(data_directory.join(name)).unwrap());
+        let stored_files = read_files();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut config =
+            format!("id = 1\ndata_directory = {data_directory:?}\nhttp_address = \"127.0.0.1:2\"\n");
+        for (id, port) in [(1, 1), (2, listener.local_addr().unwrap().port()), (3, 3)] {
+            config += &format!("[[nodes]]\nid = {id}\nzone = \"{id}\"\naddress = \"127.0.0.1:{port}\"\n");
+        }
+        let config_path = directory.path().join("node.toml");
+        fs::write(&config_path, config).unwrap();
+        let cluster_id =
+            zonemeta_node::Disk::read_cluster_id(&zonemeta_storage::OsFileSystem, &data_directory);
+        let node_id = Some(zonemeta_protocol::NodeId(2));
+        let hello = Hello { wire_version, min_wire_version: 5, cluster_version: 5, cluster_id, node_id };
+        tokio::spawn(async move { accept(listener.accept().await.unwrap().0, &hello, None).await.map(drop) });
+        let output = run_command(build_command(PROGRAM).args(["node", "--config"]).arg(config_path));
+        assert!(output.stderr.contains("node 2 runs below cluster version 6"), "{output:?}");
+        assert_eq!((output.exit_code, read_files()), (Some(1), stored_files));
+    }
+}
+
+#[tokio::test]
+async fn return_from_upgrade_only_once_every_node_uses_the_new_version() {
+    let cluster = start_migrated_cluster();
+    cluster.wait_until_replicated();
+    upgrade_cluster(&cluster);
     let options = DialOptions { connect_timeout: TIMEOUT, handshake_timeout: TIMEOUT, ..Default::default() };
     for node in &cluster.nodes {
         let connection = dial(&node.address, &Hello::new(None, None), &options).await.unwrap();
