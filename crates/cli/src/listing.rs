@@ -1,8 +1,8 @@
-//! `zonemeta list`. Pages are printed as they arrive.
+//! `zonemeta list` and `zonemeta versions`. Pages are printed as they arrive.
 
 use anyhow::Result;
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
-use zonemeta_protocol::{ListObjects, Page};
+use zonemeta_protocol::{ListObjects, ListVersions, ObjectVersion, Output, Page};
 
 use crate::output::{escape_value, format_json, print_line, print_notice, print_text};
 use crate::session::Session;
@@ -44,6 +44,38 @@ pub struct ListArguments {
     /// Resume a listing that --max-keys stopped
     #[arg(long, value_name = "TOKEN", allow_hyphen_values = true)]
     continuation_token: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct VersionsArguments {
+    #[command(flatten)]
+    listing: PrefixArguments,
+    /// With --json, include locations and metadata
+    #[arg(long)]
+    include_content: bool,
+}
+
+pub async fn list_versions(session: &Session, arguments: VersionsArguments) -> Result<()> {
+    let VersionsArguments { listing, include_content } = arguments;
+    let mut request = ListVersions { listing: listing.into(), start_after_version: None, include_content };
+    loop {
+        let page = session.client.list_versions(request.clone()).await?;
+        request.listing.continuation_token.clone_from(&page.next_continuation_token);
+        let text = format_entries(
+            page.versions.iter().map(|version| (&version.key, format_version(version))),
+            &page.common_prefixes,
+        );
+        session.print_page(Output::Versions(page), &text)?;
+        if request.listing.continuation_token.is_none() {
+            return Ok(());
+        }
+    }
+}
+
+fn format_version(ObjectVersion { is_latest, is_delete_marker, record, .. }: &ObjectVersion) -> String {
+    let size = if *is_delete_marker { "DELETED".to_owned() } else { record.content.size.to_string() };
+    let version = format!("{}v{}", if *is_latest { "*" } else { "" }, record.version);
+    format!("{}  {size:>13}  {version:>10}", record.modified_at)
 }
 
 pub async fn list_objects(session: &Session, arguments: ListArguments) -> Result<()> {

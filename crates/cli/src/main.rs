@@ -2,10 +2,12 @@
 
 mod backup;
 mod buckets;
+mod call;
 mod catalog;
 mod configure;
 mod dev;
 mod failure;
+mod garbage;
 mod identification;
 mod init;
 mod inventory;
@@ -13,7 +15,6 @@ mod listing;
 mod log_writer;
 mod membership;
 mod node;
-mod object_model;
 mod objects;
 mod output;
 mod placement;
@@ -61,20 +62,23 @@ enum Command {
     /// Create, list and delete buckets
     #[command(subcommand)]
     Bucket(buckets::BucketCommand),
-    /// Create or replace the record of an object
-    Put(objects::PutArguments),
-    /// Print the record of an object
-    Get(objects::GetArguments),
-    /// Delete the record of an object
-    Delete(objects::DeleteArguments),
+    #[command(flatten)]
+    Object(objects::ObjectCommand),
     /// List the objects of a bucket in key order
     List(listing::ListArguments),
-    #[command(flatten)]
-    ObjectModel(object_model::ObjectModelCommand),
-    /// Look up whether a write committed, and abort it if it has not
-    Outcome(objects::OutcomeArguments),
-    /// Print the ID of the shard that holds a key
-    Locate(objects::ObjectName),
+    /// List all versions and delete markers, newest first for each key
+    Versions(listing::VersionsArguments),
+    /// Create, complete, abort and list multipart uploads
+    #[command(subcommand)]
+    Upload(uploads::UploadCommand),
+    /// List and acknowledge locations that no record references any more
+    #[command(subcommand)]
+    Garbage(garbage::GarbageCommand),
+    /// Run an operation of the HTTP API, such as a batch, with the JSON body on standard input
+    Call {
+        /// The name of the operation, such as batch_put_objects
+        operation: String,
+    },
     /// Write buckets and their objects as JSON Lines
     Export(backup::ExportArguments),
     /// Create the buckets and objects of a JSON Lines file
@@ -163,13 +167,12 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         Command::Completions { shell } => print_completions(shell),
         Command::Dev(arguments) => dev::run_cluster(&arguments).await,
         Command::Bucket(command) => buckets::run_bucket_command(&session.await?, command).await,
-        Command::Put(arguments) => objects::put_object(&session.await?, arguments).await,
-        Command::Get(arguments) => objects::get_object(&session.await?, arguments).await,
-        Command::Delete(arguments) => objects::delete_object(&session.await?, arguments).await,
+        Command::Object(command) => objects::run_object_command(&session.await?, command).await,
         Command::List(arguments) => listing::list_objects(&session.await?, arguments).await,
-        Command::ObjectModel(command) => object_model::run_command(&session.await?, command).await,
-        Command::Outcome(arguments) => objects::get_outcome(&session.await?, arguments).await,
-        Command::Locate(name) => objects::locate_key(&session.await?, name).await,
+        Command::Versions(arguments) => listing::list_versions(&session.await?, arguments).await,
+        Command::Upload(command) => uploads::run_upload_command(&session.await?, command).await,
+        Command::Garbage(command) => garbage::run_garbage_command(&session.await?, command).await,
+        Command::Call { operation } => call::call_operation(&session.await?, &operation).await,
         Command::Export(arguments) => backup::export_objects(&session.await?, arguments).await,
         Command::Import(arguments) => backup::import_objects(&session.await?, arguments).await,
         Command::Status(arguments) => status::print_status(&session.await?, &arguments).await,

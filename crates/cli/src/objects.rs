@@ -1,4 +1,4 @@
-//! The commands on one object: `put`, `get`, `delete`, `outcome` and `locate`.
+//! The commands on one object: `put`, `get`, `delete`, `relocate`, `outcome` and `locate`.
 
 use std::collections::BTreeMap;
 
@@ -6,11 +6,38 @@ use anyhow::Result;
 use zonemeta_http::SuccessBody;
 use zonemeta_protocol::{
     Condition, DeleteObject, Error, HexBytes, Location, ObjectContent, Outcome, Output, PutObject, Record,
-    RequestId, WriteTarget, Written,
+    Relocation, RequestId, WriteTarget, Written,
 };
 
 use crate::output::{escape_value, format_table, print_json, print_line};
 use crate::session::Session;
+
+#[derive(clap::Subcommand)]
+pub enum ObjectCommand {
+    /// Create or replace the record of an object
+    Put(PutArguments),
+    /// Print the record of an object
+    Get(GetArguments),
+    /// Delete the record of an object
+    Delete(DeleteArguments),
+    /// Replace the locations of a record, and keep its version
+    Relocate(RelocateArguments),
+    /// Look up whether a write committed, and abort it if it has not
+    Outcome(OutcomeArguments),
+    /// Print the ID of the shard that holds a key
+    Locate(ObjectName),
+}
+
+pub async fn run_object_command(session: &Session, command: ObjectCommand) -> Result<()> {
+    match command {
+        ObjectCommand::Put(arguments) => put_object(session, arguments).await,
+        ObjectCommand::Get(arguments) => get_object(session, arguments).await,
+        ObjectCommand::Delete(arguments) => delete_object(session, arguments).await,
+        ObjectCommand::Relocate(arguments) => relocate_object(session, arguments).await,
+        ObjectCommand::Outcome(arguments) => get_outcome(session, arguments).await,
+        ObjectCommand::Locate(name) => locate_key(session, name).await,
+    }
+}
 
 #[derive(clap::Args)]
 pub struct ObjectName {
@@ -126,7 +153,22 @@ pub struct OutcomeArguments {
     request_id: RequestId,
 }
 
-pub async fn put_object(session: &Session, arguments: PutArguments) -> Result<()> {
+#[derive(clap::Args)]
+pub struct RelocateArguments {
+    #[command(flatten)]
+    target: TargetArguments,
+    /// Fail unless the record has this revision
+    #[arg(long, value_name = "REVISION")]
+    if_revision: u64,
+    /// Where the bytes are stored now; BLOB_ID is hexadecimal. Repeatable
+    #[arg(long = "location", value_name = LOCATION_SYNTAX, value_parser = parse_location, required = true)]
+    locations: Vec<Location>,
+    /// The version to relocate [default: the current one]
+    #[arg(long)]
+    version: Option<u64>,
+}
+
+async fn put_object(session: &Session, arguments: PutArguments) -> Result<()> {
     let BytesArguments { size, checksum, locations } = arguments.bytes;
     let content = ObjectContent { size, checksum, locations, metadata: arguments.metadata.into_map()? };
     let WriteTarget { bucket, key, condition, request_id } =
@@ -135,7 +177,7 @@ pub async fn put_object(session: &Session, arguments: PutArguments) -> Result<()
     print_written(session, session.client.put_object(request).await?)
 }
 
-pub async fn delete_object(session: &Session, arguments: DeleteArguments) -> Result<()> {
+async fn delete_object(session: &Session, arguments: DeleteArguments) -> Result<()> {
     let target =
         arguments.target.into_target(arguments.if_version.map_or(Condition::None, Condition::IfVersion));
     let written = match (arguments.version, target) {
@@ -147,7 +189,7 @@ pub async fn delete_object(session: &Session, arguments: DeleteArguments) -> Res
     print_written(session, written)
 }
 
-pub async fn get_object(session: &Session, GetArguments { name, version }: GetArguments) -> Result<()> {
+async fn get_object(session: &Session, GetArguments { name, version }: GetArguments) -> Result<()> {
     let record = match version {
         Some(version) => session.client.get_version(&name.bucket, &name.key, version).await?,
         None => session.client.get_object(&name.bucket, &name.key).await?,
@@ -159,7 +201,18 @@ pub async fn get_object(session: &Session, GetArguments { name, version }: GetAr
     }
 }
 
-pub async fn get_outcome(session: &Session, arguments: OutcomeArguments) -> Result<()> {
+async fn relocate_object(session: &Session, arguments: RelocateArguments) -> Result<()> {
+    let RelocateArguments { target, if_revision, locations, version } = arguments;
+    let relocation = Relocation { version, if_revision, locations };
+    let relocated = session.client.relocate_object(target.into_target(Condition::None), relocation).await?;
+    let text = format_fields([
+        ("revision", relocated.revision.to_string()),
+        ("request_id", relocated.request_id.to_string()),
+    ]);
+    session.print_result(Output::Relocated(relocated), &text)
+}
+
+async fn get_outcome(session: &Session, arguments: OutcomeArguments) -> Result<()> {
     let outcome = session.client.get_outcome(arguments.request_id).await?;
     let text = match outcome {
         Outcome::Committed { version, revision } => {
@@ -171,7 +224,7 @@ pub async fn get_outcome(session: &Session, arguments: OutcomeArguments) -> Resu
     session.print_result(Output::Outcome(outcome), &text)
 }
 
-pub async fn locate_key(session: &Session, name: ObjectName) -> Result<()> {
+async fn locate_key(session: &Session, name: ObjectName) -> Result<()> {
     let shard_id = session.client.locate_key(&name.bucket, &name.key).await?;
     session.print_result(Output::Shard(shard_id), &format!("shard {shard_id}"))
 }
