@@ -3,18 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::{
-    IMPORTED_LOCATIONS_VERSION, MAX_IMPORTED_COUNTER, MAX_INTEGER, MAX_PAGE_ENTRIES,
-    MAX_RESTORED_VERSION_FLOOR, MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH, MIN_RESTORED_VERSION_FLOOR,
-    validate_new_bucket_name, validate_range,
+    IMPORTED_LOCATIONS_VERSION, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH,
+    MIN_RESTORED_VERSION_FLOOR, validate_new_bucket_name, validate_range,
 };
 use zonemeta_protocol::{
-    BucketId, BucketInfo, BucketLayout, BucketOptions, CONTROLLER_COUNTS_PER_ERA, CatalogEntry,
-    DeletionPhase, ERA_SHIFT, Error, NodeId, Operation, Timestamp, UsedTimes,
+    BucketId, BucketInfo, BucketLayout, BucketOptions, CatalogEntry, DeletionPhase, ERA_SHIFT, Error, NodeId,
+    Operation, Timestamp, UsedTimes,
 };
 
 use crate::ControlMachine;
+use crate::counters::Counters;
 use crate::purge_schedule::PurgeSchedule;
 
 /// A name with this many deleted buckets cannot be created again. An encoded bucket takes at most 56 bytes,
@@ -26,28 +25,6 @@ const MEMORY_BYTES_PER_NAME: usize = 2 << 10;
 
 /// A page ends once it holds this many deleted buckets and fences, which keeps it below 1 MiB.
 const MAX_ITEMS_PER_PAGE: usize = 5_000;
-
-/// Exceeds the versions that a lost bucket can have had above its base: those of imports or of a shard's recovery, and
-/// half as many writes. A name that is created again after one recovery stays below the floor of an earlier export.
-const MAX_LOST_VERSION_COUNT: u64 = MAX_IMPORTED_COUNTER + MAX_IMPORTED_COUNTER / 2;
-
-/// A recovery skips one bucket ID for each second of its clock, and thus 8,192 versions of new buckets.
-const VERSIONS_PER_BUCKET_ID: u64 = 1 << 13;
-
-/// The controller's machine state.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Counters {
-    pub catalog_version: u64,
-    pub last_bucket_id: u32,
-    pub map_version: u64,
-    pub last_shard_id: u64,
-}
-
-impl Counters {
-    pub fn get_era(&self) -> u64 {
-        self.catalog_version / CONTROLLER_COUNTS_PER_ERA
-    }
-}
 
 /// Each mutation returns the changed entry, or `None` if it has no effect. [`Catalog::insert_entry`] then
 /// makes the change visible.
@@ -114,16 +91,9 @@ impl Catalog {
             bucket.deletion_attempt = self.era << ERA_SHIFT;
             (bucket.deletion_phase, bucket.max_version_counter) = (None, 0);
         } else {
-            entry.purged.max_version = (entry.get_max_deleted_version() + MAX_LOST_VERSION_COUNT)
-                .max(self.era * MAX_LOST_VERSION_COUNT)
-                + self.compute_clock_offset();
+            entry.purged.max_version = self.counters.compute_max_lost_version(&entry);
         }
         self.assign_version(entry)
-    }
-
-    /// Returns the versions that put a new bucket above those of an earlier recovery into the same era.
-    fn compute_clock_offset(&self) -> u64 {
-        if self.era == 0 { 0 } else { u64::from(self.counters.last_bucket_id) * VERSIONS_PER_BUCKET_ID }
     }
 
     pub fn list_buckets(&self, start_after: &str) -> Vec<CatalogEntry> {
@@ -166,7 +136,6 @@ impl Catalog {
     ) -> Result<Option<CatalogEntry>, Error> {
         validate_range("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;
         validate_range("stripe_depth", options.stripe_depth, 0, MAX_STRIPE_DEPTH)?;
-        validate_range("version_floor", options.version_floor, 0, MAX_RESTORED_VERSION_FLOOR)?;
         let mut entry = self.get_entry(name);
         let is_duplicate = entry.deleted.iter().any(|bucket| bucket.creation_token == creation_token);
         if entry.current.is_some() || is_duplicate {
@@ -179,20 +148,9 @@ impl Catalog {
         self.record_legacy_imports(&mut entry);
         let parameter = format!("the count of deleted buckets named {name:?}");
         validate_range(&parameter, entry.deleted.len(), 0, MAX_DELETED_BUCKETS_PER_NAME - 1)?;
-        validate_range("the count of buckets ever created", self.counters.last_bucket_id, 0, u32::MAX - 1)?;
-        // Any name may have had a bucket that a recovery has lost. The versions of deleted buckets include the skips for
-        // that. A further skip would exceed that of the next recovery, which can make the deleted bucket current again.
-        let mut version_base = entry.get_max_deleted_version();
-        // A floor that the deleted bucket's base has met has had its skip.
-        let predecessor = entry.deleted.last().filter(|bucket| bucket.get_max_version() == version_base);
-        if version_base == 0 || options.version_floor > predecessor.map_or(0, |bucket| bucket.version_base) {
-            let skipped_count = self.era * MAX_LOST_VERSION_COUNT + self.compute_clock_offset();
-            version_base = version_base.max(options.version_floor + skipped_count);
-        }
-        validate_range(&format!("the version_base of bucket {name:?}"), version_base, 0, MAX_INTEGER - 1)?;
-        self.counters.last_bucket_id += 1;
+        let version_base = self.counters.compute_version_base(&entry, options.version_floor)?;
         let layout = BucketLayout {
-            bucket_id: BucketId(self.counters.last_bucket_id),
+            bucket_id: self.counters.allocate_bucket_id()?,
             stripe_count,
             stripe_depth: options.stripe_depth,
         };
@@ -233,7 +191,7 @@ impl Catalog {
         })?;
         if is_empty {
             bucket.deletion_phase = Some(DeletionPhase::Committing);
-            bucket.max_version_counter = max_version_counter;
+            bucket.max_version_counter = self.counters.compute_max_counter(bucket, max_version_counter);
         } else {
             bucket.deletion_phase = Some(DeletionPhase::Aborting);
         }

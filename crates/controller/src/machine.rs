@@ -10,13 +10,15 @@ use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_rang
 use zonemeta_protocol::{
     BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, ERA_SHIFT, Error,
     ErrorCode, MAX_NODE_COUNT, MonotonicTime, NodeMode, Operation, PlacementRequest, PlacementResponse,
-    PlacementStatus, PlannedChange, Rejection, Reply, ShardId, ShardRequest, SigningKey, codec,
+    PlacementStatus, PlannedChange, Rejection, Reply, ShardId, ShardRequest, SigningKey,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
 
 use crate::arbiter_needs::ArbiterReports;
 use crate::catalog::Catalog;
+use crate::counters::Counters;
+use crate::epochs::EpochProgress;
 use crate::measurements::Measurements;
 use crate::pending_fences::PendingFences;
 use crate::planning::Planning;
@@ -75,6 +77,9 @@ pub struct ControlMachine {
     pub(crate) measurements: Measurements,
     pub(crate) arbiter_reports: ArbiterReports,
     pub(crate) planning: Planning,
+    /// Whether no earlier leader has committed a proposal.
+    pub(crate) is_new_cluster: bool,
+    pub(crate) epoch_progress: EpochProgress,
     pub(crate) reconciliation: ReconciliationProgress,
     resumptions: ResumptionSchedule,
     /// The proposals that replication has not taken yet.
@@ -93,9 +98,7 @@ impl ControlMachine {
         machine_state: &[u8],
     ) -> StorageResult<ControlMachine> {
         let mut catalog = Catalog::default();
-        if !machine_state.is_empty() {
-            catalog.counters = codec::decode(machine_state)?;
-        }
+        catalog.counters = Counters::decode(machine_state)?;
         let counters = &mut catalog.counters;
         counters.map_version = counters.map_version.max(bootstrap_map.version);
         counters.last_shard_id = counters.last_shard_id.max(bootstrap_map.shards.len() as u64);
@@ -113,6 +116,8 @@ impl ControlMachine {
             measurements: Measurements::default(),
             arbiter_reports: ArbiterReports::default(),
             planning: Planning::default(),
+            is_new_cluster: machine_state.is_empty(),
+            epoch_progress: EpochProgress::default(),
             reconciliation: ReconciliationProgress::default(),
             resumptions: ResumptionSchedule::default(),
             batches: VecDeque::new(),
@@ -265,6 +270,9 @@ impl ControlMachine {
                 self.measurements.record_catalog_limit(*node_id, *max_name_count as usize);
                 return Ok(ControlResponse::Done);
             }
+            ControlRequest::Epoch(request) => {
+                return self.handle_epoch_request(context, request).map(ControlResponse::Epoch);
+            }
             ControlRequest::GetBucket { name } => (name, None),
             ControlRequest::CreateBucket { name, stripe_count, creation_token, options } => {
                 let node_ids = self.topology.get_map().nodes.iter().map(|node| node.id);
@@ -346,8 +354,7 @@ impl ControlMachine {
     /// The counter commits before any response that holds the ID, so no ID is used twice.
     pub(crate) fn allocate_shard_id(&mut self) -> ShardId {
         self.open_batch();
-        self.catalog.counters.last_shard_id += 1;
-        ShardId(self.catalog.counters.last_shard_id)
+        self.catalog.counters.allocate_shard_id()
     }
 
     pub(crate) fn write_row(&mut self, (key, value): Row) {
@@ -381,6 +388,7 @@ impl ControlMachine {
         for entry in stored.entries {
             self.insert_entry(context.now.monotonic, entry);
         }
+        self.load_epoch(context);
         self.start_reconciliation(context);
         if let LoadState::Loading(requests) = std::mem::replace(&mut self.load_state, LoadState::Loaded) {
             for (reply_id, request) in requests {
@@ -429,7 +437,7 @@ impl StateMachine for ControlMachine {
     /// The counters may be ahead of the batch. If later batches are lost, that only skips IDs and versions.
     fn take_proposal(&mut self, _context: &mut MachineContext<'_>) -> Option<Proposal> {
         let batch = self.batches.pop_front()?.take_batch();
-        Some(Proposal { batch, machine_state: codec::encode_stored(&self.catalog.counters).into() })
+        Some(Proposal { batch, machine_state: self.catalog.counters.encode().into() })
     }
 
     fn handle_applied(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
@@ -447,6 +455,7 @@ impl StateMachine for ControlMachine {
         self.start_loading(context);
         if matches!(self.load_state, LoadState::Loaded) {
             self.tick_planning(context);
+            self.tick_epochs(context);
             self.tick_reconciliation(context);
         }
         context.effects.operations.extend(self.catalog.poll_purges());

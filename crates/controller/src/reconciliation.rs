@@ -51,8 +51,13 @@ impl RequestTemplate {
             .filter(|bucket| bucket.deletion_attempt > catalog.era << ERA_SHIFT)
             .map(|bucket| (bucket.layout, bucket.deletion_attempt, bucket.get_shard_state()))
             .collect();
-        let request =
-            Reconciliation { position: Position::default(), shard_era: 0, catalog: summary, deletions };
+        let request = Reconciliation {
+            position: Position::default(),
+            shard_era: 0,
+            epoch: None,
+            catalog: summary,
+            deletions,
+        };
         let size_bytes = request.measure_encoded_bytes();
         RequestTemplate { catalog_version: catalog.counters.catalog_version, request, size_bytes }
     }
@@ -106,6 +111,7 @@ impl ControlMachine {
         // This also adds the child of a split that the map lacks.
         if self.topology.is_newer(descriptor) {
             self.change_map(vec![MapChange::Shard(descriptor.clone())]);
+            self.follow_epoch(context);
         }
         let mapped = self.topology.get_map().get_group_at(descriptor.id, &descriptor.range.start);
         if mapped.get_era() != descriptor.get_era() {
@@ -143,7 +149,8 @@ impl ControlMachine {
         }
         *request_count += 1;
         let (position, shard_era) = (shard.range.start.clone(), shard.get_era());
-        let request = Reconciliation { position, shard_era, ..template.request.clone() };
+        let epoch = self.catalog.counters.find_epoch();
+        let request = Reconciliation { position, shard_era, epoch, ..template.request.clone() };
         let request = Box::new(ShardRequest::Reconcile(Box::new(request)));
         self.run_when_applied(context, Operation::CallShard { shard_id: shard.id, request });
         true

@@ -3,10 +3,10 @@
 //! Two recoveries get the same era if no running node knows of the first. Within an era, each counter therefore starts
 //! at a value that grows with the survivor's clock. No clock can move it into the values of the next era.
 
-use zonemeta_protocol::{CONTROLLER_COUNTS_PER_ERA, codec};
+use zonemeta_protocol::CONTROLLER_COUNTS_PER_ERA;
 use zonemeta_storage::StorageResult;
 
-use crate::catalog::Counters;
+use crate::counters::Counters;
 
 /// Bucket IDs have only 32 bits.
 const MAX_LOST_BUCKET_COUNT: u64 = 1 << 22;
@@ -27,11 +27,10 @@ pub fn skip_lost_values(
     era_count: u64,
     wall_ms: Option<u64>,
 ) -> StorageResult<Vec<u8>> {
-    let mut counters =
-        if machine_state.is_empty() { Counters::default() } else { codec::decode(machine_state)? };
+    let mut counters = Counters { epoch_status: None, ..Counters::decode(machine_state)? };
     let era = counters.get_era() + era_count;
     let clock_s = wall_ms.map(|wall_ms| wall_ms.saturating_sub(CLOCK_ORIGIN_MS) / 1000 % CLOCK_PERIOD_S);
-    let Counters { catalog_version, last_bucket_id, map_version, last_shard_id } = &mut counters;
+    let Counters { catalog_version, last_bucket_id, map_version, last_shard_id, .. } = &mut counters;
     for counter in [catalog_version, map_version, last_shard_id] {
         *counter = (*counter + era_count * CONTROLLER_COUNTS_PER_ERA)
             .max(era * CONTROLLER_COUNTS_PER_ERA + clock_s.unwrap_or(0) * COUNTS_PER_SECOND);
@@ -42,5 +41,5 @@ pub fn skip_lost_values(
         bucket_id = bucket_id.max(era * MAX_LOST_BUCKET_COUNT + clock_count);
     }
     *last_bucket_id = bucket_id.try_into().unwrap_or(u32::MAX);
-    Ok(codec::encode_stored(&counters))
+    Ok(counters.encode())
 }

@@ -8,7 +8,7 @@ use zonemeta_protocol::{
 use zonemeta_replication::row_keys::encode_shard_key;
 use zonemeta_storage::{RowReader, ScanStep, StorageResult};
 
-use crate::catalog::Counters;
+use crate::counters::Counters;
 use crate::topology::{MapChange, Subject};
 
 declare_stored_types!("rows", [Counters, MapChange, Subject], nested_enums = [NodeMode]);

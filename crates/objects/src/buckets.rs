@@ -153,10 +153,7 @@ impl ObjectMachine {
         BucketStatus { attempt, state }: BucketStatus,
         is_empty: bool,
     ) -> Reply {
-        let offset = self.buckets.reconciled.value.get_version_offset(layout.bucket_id);
-        let offset = offset.max(self.buckets.retention.find_max_version_offset(layout));
-        let version_counter =
-            (offset + self.version_counter).max(self.buckets.retention.compute_min_reported_counter(layout));
+        let version_counter = self.compute_reported_counter(layout);
         let shard_end = self.range.end.clone();
         Reply::BucketState { attempt, state, is_empty, version_counter, shard_end }
     }

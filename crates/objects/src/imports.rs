@@ -137,7 +137,7 @@ impl ObjectMachine {
         {
             stamp.revision = stamp.revision.max(replaced.packed.stamp.revision + 1);
         }
-        self.raise_stripe_counter(evaluation, stamp.revision);
+        self.raise_version_counter(evaluation, stamp.revision);
         let digest = if stamp.revision != stamp.version {
             let revisions = ImportRevisions { source: record.revision, committed: stamp.revision };
             StoredDigest::Import(write.compute_digest(), revisions)

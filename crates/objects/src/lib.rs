@@ -9,6 +9,7 @@
 //! | `write` | Deduplication and conditions |
 //! | `records`, `versions`, `imports`, `uploads` | The evaluation of each kind of write |
 //! | `key_change` | The row changes of every change of a key's versions and parts |
+//! | `version_counter` | The next version, and the recovery epoch that bounds it |
 //! | `garbage`, `extents` | Listing and acknowledgement of released locations |
 //! | `tombstones`, `tombstone_retention` | What an import may not restore unasked, and for how long that is known |
 //! | `buckets` | Bucket fences, tombstones and the emptiness check |
@@ -49,6 +50,7 @@ mod tombstones;
 mod upload_reads;
 mod uploads;
 mod validation;
+mod version_counter;
 mod version_reads;
 mod versions;
 mod write;

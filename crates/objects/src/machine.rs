@@ -8,8 +8,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{
-    BucketState, KeyQuery, PROBE_ATTEMPT, Position, PositionRange, Rejection, Reply, ScanKind, ScanRequest,
-    ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, WriteRequest,
+    BucketState, KeyQuery, PROBE_ATTEMPT, Position, PositionRange, RecoveryEpoch, Rejection, Reply, ScanKind,
+    ScanRequest, ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, WriteRequest,
 };
 use zonemeta_replication::{
     MachineContext, MachineEffects, Proposal, ReadOutput, ReplyId, RequestRead, RequestReadFunction,
@@ -23,7 +23,7 @@ use crate::empty_ranges::{EmptyRanges, WatchId};
 use crate::garbage::GarbageScan;
 use crate::in_flight::InFlightRows;
 use crate::lookup::{KeyAction, KeyRequest, KeyWrite, Lookup, QUEUE_REJECTION};
-use crate::machine_state::MachineState;
+use crate::machine_state::{MachineState, StateExtension};
 use crate::memory::{RequestMemory, Reservation};
 use crate::outcome_filter::OutcomeFilter;
 use crate::pipeline::{Pipeline, Waiter};
@@ -129,9 +129,10 @@ pub struct ObjectMachine {
     load_state: LoadState,
     signing_key: SigningKey,
     pub(crate) buckets: BucketTable,
-    /// One counter for all keys, so a key's version increases across deletion and recreation. A version
-    /// is the write's `version_base` plus this; the base never changes the counter, which buckets share.
+    /// One counter for all keys, so a key's version increases across deletion and recreation.
     pub(crate) version_counter: u64,
+    /// See [`StateExtension::epoch`].
+    pub(crate) epoch: Option<RecoveryEpoch>,
     /// See [`MachineState::legacy_version_counter`].
     pub(crate) legacy_version_counter: u64,
     /// See [`MachineState::tombstones_since_ms`].
@@ -168,6 +169,7 @@ impl ObjectMachine {
             memory: settings.memory,
             buckets: BucketTable::default(),
             version_counter: state.version_counter,
+            epoch: state.extension.epoch,
             legacy_version_counter: state.legacy_version_counter,
             tombstones_since_ms: state.tombstones_since_ms,
             clock: ShardClock::new(state.time, settings.outcome_retention),
@@ -206,6 +208,7 @@ impl ObjectMachine {
     fn seal_proposal(&mut self) {
         self.pipeline.seal_proposal(&MachineState {
             version_counter: self.version_counter,
+            extension: StateExtension { epoch: self.epoch },
             legacy_version_counter: self.legacy_version_counter,
             tombstones_since_ms: self.tombstones_since_ms,
             time: self.clock.time,
@@ -247,6 +250,7 @@ impl ObjectMachine {
         request: ShardRequest,
     ) -> StorageResult<()> {
         match request {
+            ShardRequest::EnterEpoch { epoch, .. } => self.commit_epoch(context, reply_id, epoch),
             ShardRequest::Reconcile(request) => self.reconcile_buckets(context, reply_id, *request),
             _ if self.needs_reconciliation(context) => {
                 context.effects.responses.push((reply_id, Err(Rejection::RECONCILING)));
@@ -437,6 +441,7 @@ impl StateMachine for ObjectMachine {
                 Waiter::BucketReport(reply_id, layout) => self.report_bucket(context, reply_id, layout),
                 Waiter::Lookup(lookup) => lookup.start_job(context, self.memory.clone()),
                 Waiter::ReconciliationReport => self.report_reconciliation(context),
+                Waiter::EpochReport(epoch) => self.report_epoch(context, epoch),
                 Waiter::Memory(reservation) => drop(reservation),
             }
         }

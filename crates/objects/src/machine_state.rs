@@ -1,7 +1,8 @@
 //! The counters that a shard stores with its applied index, outside its rows.
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::codec;
+use zonemeta_protocol::RecoveryEpoch;
+use zonemeta_protocol::codec::{self, Tagged};
 use zonemeta_storage::StorageResult;
 
 use crate::shard_time::ShardTime;
@@ -23,6 +24,16 @@ pub(crate) struct MachineState {
     /// state at cluster version 5. `None`, and not stored, before version 6.
     #[serde(skip)]
     pub tombstones_since_ms: Option<u64>,
+    #[serde(skip)]
+    pub extension: StateExtension,
+}
+
+/// Stored only if it differs from the default, which it must not below cluster version 7.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct StateExtension {
+    /// The latest epoch that the shard was told to enter. `None` while it assigns versions as 0.3.0 does.
+    pub epoch: Option<RecoveryEpoch>,
 }
 
 impl MachineState {
@@ -39,15 +50,25 @@ impl MachineState {
         } else {
             let (fields, remainder) = codec::decode_prefix(remainder)?;
             (state.time.wall, state.legacy_version_counter) = fields;
-            state.tombstones_since_ms =
-                (!remainder.is_empty()).then(|| codec::decode(remainder)).transpose()?;
+            if !remainder.is_empty() {
+                let (time_ms, remainder) = codec::decode_prefix(remainder)?;
+                state.tombstones_since_ms = Some(time_ms).filter(|&time_ms| time_ms < u64::MAX);
+                if !remainder.is_empty() {
+                    Tagged(state.extension) = codec::decode(remainder)?;
+                }
+            }
         }
         Ok(state)
     }
 
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = codec::encode_stored(&(self, &self.time.wall, self.legacy_version_counter));
-        self.tombstones_since_ms.inspect(|time_ms| codec::encode_stored_into(time_ms, &mut bytes));
+        if self.extension != StateExtension::default() {
+            let time_ms = self.tombstones_since_ms.unwrap_or(u64::MAX);
+            codec::encode_stored_into(&(time_ms, Tagged(&self.extension)), &mut bytes);
+        } else if let Some(time_ms) = self.tombstones_since_ms {
+            codec::encode_stored_into(&time_ms, &mut bytes);
+        }
         bytes
     }
 }

@@ -44,6 +44,7 @@ pub(crate) enum Waiter {
     Response(ReplyId, Result<Reply, Rejection>),
     BucketReport(ReplyId, BucketLayout),
     ReconciliationReport,
+    EpochReport(zonemeta_protocol::RecoveryEpoch),
     /// Its read job starts once the earlier writes of its key are applied.
     Lookup(Box<Lookup>),
     Memory(Reservation),

@@ -92,7 +92,7 @@ impl ObjectMachine {
         &mut self,
         context: &mut MachineContext<'_>,
         reply_id: ReplyId,
-        Reconciliation { shard_era, catalog, deletions, .. }: Reconciliation,
+        Reconciliation { shard_era, catalog, epoch, deletions, .. }: Reconciliation,
     ) {
         let previous = &self.buckets.reconciled.value;
         if shard_era == self.descriptor.get_era()
@@ -105,6 +105,7 @@ impl ObjectMachine {
                 let counter = self.version_counter.saturating_sub(shard_era * MAX_LOST_VERSION_COUNT);
                 counter.min(MAX_IMPORTED_COUNTER).saturating_sub(MAX_SKIPPED_COUNTER)
             };
+            self.enter_recovery_epoch(shard_era.max(catalog.era), epoch);
             // These changes can take several proposals, so the row that ends the reconciliation follows them.
             self.reconcile_retention(&catalog);
             self.buckets.remove_void_statuses(catalog.era);

@@ -19,11 +19,6 @@ impl Evaluation<'_> {
 }
 
 impl ObjectMachine {
-    pub(crate) fn assign_version(&mut self, evaluation: &Evaluation<'_>) -> u64 {
-        self.version_counter += 1;
-        evaluation.write.version_base + self.compute_stripe_counter(evaluation.position)
-    }
-
     fn assign_stamp(&mut self, evaluation: &Evaluation<'_>) -> RecordStamp {
         let version = self.assign_version(evaluation);
         RecordStamp { version, revision: version, modified_at: evaluation.now }

@@ -3,7 +3,7 @@
 use zonemeta_protocol::{BucketState, WriteFailure, WriteOutcome, declare_stored_types};
 
 use crate::buckets::BucketStatus;
-use crate::machine_state::MachineState;
+use crate::machine_state::{MachineState, StateExtension};
 use crate::reconciliation::ReconciledState;
 use crate::record_row::{StoredDigest, Trailer};
 use crate::rows::{Garbage, StoredOutcome, UploadRow};
@@ -19,6 +19,7 @@ declare_stored_types!(
         Garbage,
         MachineState,
         ReconciledState,
+        StateExtension,
         StoredOutcome,
         ImportTombstone,
         StripeUsage,

@@ -50,7 +50,7 @@ pub(crate) struct StripeUsage {
     deadline_ms: Option<u64>,
     /// Whether the stripe has imported locations from a source whose later versions can exceed the bucket's.
     has_foreign_locations: bool,
-    /// Keeps the versions that the stripe assigns above its imports.
+    /// Keeps the versions that the stripe assigns above its imports, until the shard enters a recovery epoch.
     version_offset: u64,
 }
 
@@ -98,6 +98,14 @@ impl RetentionTable {
 
     fn iter_states(&self, layout: BucketLayout) -> impl Iterator<Item = &StripeState> {
         layout.iter_stripe_ranges().filter_map(|stripe| self.0.get(&get_stripe_prefix(&stripe.start)))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn get_version_offset(&self, position: &Position) -> u64 {
+        self.get_state(position).usage.version_offset
     }
 
     pub fn find_max_version_offset(&self, layout: BucketLayout) -> u64 {
@@ -193,25 +201,10 @@ impl ObjectMachine {
         }
     }
 
-    /// Returns what the latest version in the stripe of `position` can have added to its bucket's `version_base`.
-    #[inline]
-    pub(crate) fn compute_stripe_counter(&self, position: &Position) -> u64 {
-        // A recovery's offset is at least that of any import before the first recovery.
-        let recovery_offset = self.buckets.reconciled.value.get_version_offset(get_bucket_id(position));
-        self.version_counter
-            + recovery_offset.max(self.buckets.retention.get_state(position).usage.version_offset)
-    }
-
-    /// Makes the later versions of the stripe exceed `revision`. Each recreation of a bucket adds the shard's counter
-    /// to its base, so raising that counter would use up the versions of other names.
-    pub(crate) fn raise_stripe_counter(&mut self, evaluation: &Evaluation<'_>, revision: u64) {
-        let &Evaluation { position, write, .. } = evaluation;
-        let increment = revision.saturating_sub(write.version_base + self.compute_stripe_counter(position));
-        if increment > 0 {
-            let mut state = self.buckets.retention.get_state(position);
-            state.usage.version_offset = revision - write.version_base - self.version_counter;
-            self.set_stripe_state(position, state);
-        }
+    pub(crate) fn set_version_offset(&mut self, position: &Position, version_offset: u64) {
+        let mut state = self.buckets.retention.get_state(position);
+        state.usage.version_offset = version_offset;
+        self.set_stripe_state(position, state);
     }
 
     pub(crate) fn record_imported_locations(&mut self, evaluation: &Evaluation<'_>) {

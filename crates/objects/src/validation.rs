@@ -43,6 +43,7 @@ fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
             write.mutation.validate()?;
             &write.position
         }
+        ShardRequest::EnterEpoch { .. } => return Ok(()),
         ShardRequest::Scan(scan) => return validate_scan(scan),
         ShardRequest::SetBucketState { layout, .. } => {
             return validate_range("stripe_count", layout.stripe_count, 1, MAX_STRIPE_COUNT);
@@ -62,16 +63,10 @@ fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
 
 /// Checks an import against its bucket's options. A deleted bucket must answer first, since the client then continues
 /// with a bucket that may have other options.
-pub(crate) fn validate_import(write: &KeyWrite, max_counter: u64) -> Result<(), Error> {
+pub(crate) fn validate_import(write: &KeyWrite) -> Result<(), Error> {
     let Mutation::Import(import) = &write.mutation else { return Ok(()) };
     if import.is_delete_marker && !write.is_versioned {
         return Err(Error::invalid_argument("is_delete_marker is true; expected a bucket with versioning"));
-    }
-    let (revision, max_revision) = (import.record.revision, write.version_base.saturating_add(max_counter));
-    if revision > max_revision {
-        return Err(Error::invalid_argument(format!(
-            "revision is {revision}; expected at most {max_revision}, or a bucket with a higher version_floor"
-        )));
     }
     Ok(())
 }

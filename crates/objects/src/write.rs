@@ -1,6 +1,6 @@
 //! Evaluates a write or an outcome lookup into an answer and row changes (safety rules 7, 8 and 10).
 
-use zonemeta_protocol::limits::{MAX_IMPORTED_COUNTER, MAX_INTEGER, MAX_REQUEST_ID_SKEW_MS};
+use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{
     BucketState, Condition, DiskFullness, Mutation, Position, Rejection, Reply, Timestamp, Uuid,
     WriteFailure, WriteOutcome, get_uuid_time_ms,
@@ -40,6 +40,7 @@ impl ObjectMachine {
         rows: &KeyRows,
     ) -> StorageResult<()> {
         self.advance_clock(context);
+        self.enter_initial_epoch(context);
         let initial_bytes = self.pipeline.get_open_size_bytes();
         let answer = if let KeyAction::AcknowledgeGarbage = request.action {
             self.acknowledge_garbage(context, request, rows)?.map(Ok)
@@ -132,7 +133,6 @@ impl ObjectMachine {
     fn find_rejection(&self, context: &MachineContext<'_>, request: &KeyRequest) -> Option<Answer> {
         let bucket_id = get_bucket_id(&request.position);
         let bucket = self.buckets.get_status(bucket_id);
-        let version_counter = self.compute_stripe_counter(&request.position);
         let lead_ms = get_uuid_time_ms(request.uuid).saturating_sub(context.median_clock.latest_ms);
         let rejection = match (bucket.value.state, request.get_write()) {
             (BucketState::Deleted, _) => Rejection::BucketDeleted,
@@ -157,16 +157,9 @@ impl ObjectMachine {
                 "position is {:?}; expected the slot of the stripe that its key selects",
                 request.position.0
             )),
-            (_, Some(write)) if write.version_base.saturating_add(version_counter) >= MAX_INTEGER => {
-                Rejection::InvalidArgument(format!(
-                    "version_base is {} and the shard's next counter is {}; expected a sum of at most \
-                     {MAX_INTEGER}",
-                    write.version_base,
-                    version_counter + 1
-                ))
-            }
             (_, Some(write))
-                if let Err(error) = validate_import(write, version_counter.max(MAX_IMPORTED_COUNTER)) =>
+                if let Err(error) =
+                    validate_import(write).and_then(|()| self.validate_version(&request.position, write)) =>
             {
                 Rejection::InvalidArgument(error.message)
             }

@@ -10,7 +10,13 @@ use zonemeta_storage::{Engine, WriteBatchBuilder};
 /// `LAYOUT` is in neither set of the catalog.
 fn build_reconciliation(shard_era: u64, catalog_era: u64) -> Reconciliation {
     let catalog = CatalogSummary { era: catalog_era, last_bucket_id: BucketId(100), ..Default::default() };
-    Reconciliation { position: Position::from_slot(0), shard_era, catalog, deletions: Vec::new() }
+    Reconciliation {
+        position: Position::from_slot(0),
+        shard_era,
+        catalog,
+        deletions: Vec::new(),
+        epoch: None,
+    }
 }
 
 fn build_reconciliation_with_bucket(shard_era: u64, catalog_era: u64) -> Reconciliation {

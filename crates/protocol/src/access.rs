@@ -1,7 +1,7 @@
 //! The authorization table: the access that each request needs, which also tells whether it is a read. Operations and
 //! mutations have theirs in their own tables.
 
-use crate::{ControlRequest, Operation, PlacementRequest, RequestBody, ShardRequest};
+use crate::{ControlRequest, EpochRequest, Operation, PlacementRequest, RequestBody, ShardRequest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -69,7 +69,9 @@ impl ShardRequest {
             ShardRequest::GetOutcome { .. } | ShardRequest::AcknowledgeGarbage { .. } => Access::Write,
             ShardRequest::SetBucketState { .. } | ShardRequest::StartVerification => Access::Administer,
             // The controller allocates the IDs of children, and expects to be the only source of changes.
-            ShardRequest::Reconfigure(_) | ShardRequest::Reconcile(_) => Access::Coordinate,
+            ShardRequest::Reconfigure(_) | ShardRequest::Reconcile(_) | ShardRequest::EnterEpoch { .. } => {
+                Access::Coordinate
+            }
             ShardRequest::Write(write) => write.mutation.get_access(),
             ShardRequest::Control(request) => request.get_access(),
         }
@@ -89,6 +91,9 @@ impl ControlRequest {
             | ControlRequest::ListBuckets { .. }
             | ControlRequest::ListChanges { .. } => Access::Read,
             ControlRequest::FenceRequest { .. } => Access::Write,
+            ControlRequest::Epoch(EpochRequest::Get) => Access::Read,
+            ControlRequest::Epoch(EpochRequest::Advance(_)) => Access::Administer,
+            ControlRequest::Epoch(EpochRequest::Report { .. }) => Access::Coordinate,
             ControlRequest::ReportReconciliation { .. }
             | ControlRequest::ReportDamage { .. }
             | ControlRequest::ReportCatalogLimit { .. } => Access::Coordinate,

@@ -57,10 +57,10 @@ pub struct BucketInfo {
     pub deletion_attempt: u64,
     /// Set while that attempt is unfinished.
     pub deletion_phase: Option<DeletionPhase>,
-    /// A write's version is this plus its shard's counter. No earlier bucket of the name has a higher
-    /// version, whichever shards it used.
+    /// Every version that the bucket assigns is above this. No earlier bucket of the name has a higher version,
+    /// whichever shards it used.
     pub version_base: u64,
-    /// At least the counter of every write to the bucket once its deletion is committing; 0 before.
+    /// Once its deletion is committing, no version of the bucket exceeds `version_base` by more than this; 0 before.
     pub max_version_counter: u64,
     pub is_versioned: bool,
 }
@@ -193,6 +193,8 @@ pub enum ControlRequest {
     ReportCatalogLimit { node_id: crate::NodeId, max_name_count: u64 },
     /// Reserves an index of the positional encoding.
     Retired,
+    /// Returns `Epoch`.
+    Epoch(crate::EpochRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -201,4 +203,6 @@ pub enum ControlResponse {
     Entries(Vec<CatalogEntry>),
     Placement(PlacementResponse),
     Done,
+    /// `None` below cluster version 7, and if the versions from before it leave no epoch.
+    Epoch(Option<crate::EpochStatus>),
 }

@@ -60,7 +60,7 @@ pub use processor_load::*;
 pub use reconciliation::*;
 pub use record::*;
 pub use recovery::*;
-pub use recovery_epoch::RecoveryEpoch;
+pub use recovery_epoch::*;
 pub use request_fences::*;
 pub use request_header::*;
 pub use request_id::*;

@@ -37,6 +37,9 @@ pub struct Reconciliation {
     pub catalog: CatalogSummary,
     /// The latest attempt and its state, for each current bucket whose deletion was attempted in `catalog.era`.
     pub deletions: Vec<(BucketLayout, u64, BucketState)>,
+    /// The controller's. It exceeds that of the recovery if only the controller knew of higher versions.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub epoch: Option<crate::RecoveryEpoch>,
 }
 
 impl Reconciliation {

@@ -70,9 +70,10 @@ impl RecoveryEpoch {
         Self::from_index(version >> VERSION_BITS)
     }
 
-    /// Returns the earliest epoch that accepts `floor`, or the last epoch if none does.
-    pub fn from_floor(floor: u64) -> RecoveryEpoch {
-        Self::from_version(floor.saturating_add((1 << (VERSION_BITS - 1)) - 1))
+    /// Returns the earliest epoch that accepts `floor`, the value of `parameter`.
+    pub fn from_floor(parameter: &str, floor: u64) -> Result<RecoveryEpoch, Error> {
+        crate::limits::validate_range(parameter, floor, 0, Self::MAX_FOR_FLOORS.get_max_floor())?;
+        Ok(Self::from_version(floor + (1 << (VERSION_BITS - 1)) - 1))
     }
 
     fn from_index(index: u64) -> RecoveryEpoch {
@@ -132,11 +133,38 @@ impl RecoveryEpoch {
         if floor <= max_floor {
             return Ok(());
         }
-        crate::limits::validate_range(parameter, floor, 0, Self::MAX_FOR_FLOORS.get_max_floor())?;
+        Self::from_floor(parameter, floor)?;
         Err(Error::invalid_argument(format!(
             "{parameter} is {floor}; expected at most {max_floor} in recovery epoch {self}. \
              Run `zonemeta admin advance-epoch --version-floor {floor}` first"
         )))
+    }
+}
+
+/// Needs cluster version 7.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EpochRequest {
+    Get,
+    /// Moves the cluster to the epoch, unless it is in a later one. The caller must have recorded the epoch where every
+    /// later recovery finds it.
+    Advance(RecoveryEpoch),
+    /// The shard has committed [`crate::ShardRequest::EnterEpoch`].
+    Report {
+        descriptor: Box<ShardDescriptor>,
+        epoch: RecoveryEpoch,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochStatus {
+    pub epoch: RecoveryEpoch,
+    /// The latest epoch that every shard has entered. `None` while a shard may follow the rules of cluster version 6.
+    pub entered_epoch: Option<RecoveryEpoch>,
+}
+
+impl EpochStatus {
+    pub fn is_entered(&self) -> bool {
+        self.entered_epoch == Some(self.epoch)
     }
 }
 
@@ -157,8 +185,10 @@ mod tests {
             assert_eq!(epoch.get_bucket_ids().end() + 1, *next.get_bucket_ids().start());
             assert_eq!(epoch.get_shard_ids().end() + 1, *next.get_shard_ids().start());
             assert_eq!(RecoveryEpoch::from_era(next.get_era()), Some(next));
-            assert_eq!(RecoveryEpoch::from_floor(epoch.get_max_floor()), epoch);
-            assert_eq!(RecoveryEpoch::from_floor(epoch.get_max_floor() + 1), next);
+            for floor in [epoch.get_max_floor() + 1, next.get_max_floor()] {
+                let expected = (next <= RecoveryEpoch::MAX_FOR_FLOORS).then_some(next);
+                assert_eq!(RecoveryEpoch::from_floor("floor", floor).ok(), expected);
+            }
             epoch = next;
         }
         assert_eq!((*epoch.get_versions().end(), *epoch.get_bucket_ids().end()), (MAX_INTEGER, u32::MAX));

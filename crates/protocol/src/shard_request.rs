@@ -133,6 +133,11 @@ pub enum ShardRequest {
     Reconfigure(Reconfiguration),
     /// Returns `Done`. Since version 6.
     Reconcile(Box<crate::Reconciliation>),
+    /// Returns `Done`, and sends [`crate::EpochRequest::Report`] once it has committed. `position` selects the shard.
+    EnterEpoch {
+        position: Position,
+        epoch: crate::RecoveryEpoch,
+    },
 }
 
 impl ShardRequest {
@@ -143,6 +148,7 @@ impl ShardRequest {
             ShardRequest::Get { position }
             | ShardRequest::Write(WriteRequest { position, .. })
             | ShardRequest::GetOutcome { position, .. }
+            | ShardRequest::EnterEpoch { position, .. }
             | ShardRequest::Query { position, .. }
             | ShardRequest::AcknowledgeGarbage { position, .. }
             | ShardRequest::SetBucketState { position, .. } => Some(position),

@@ -48,6 +48,7 @@ fn send_catalog_to_recovered_shard_only_after_its_descriptor_commits() {
     let expected = Reconciliation {
         position: recovered.range.start,
         shard_era: 1,
+        epoch: Some(RecoveryEpoch(0)),
         catalog: CatalogSummary {
             era: 0,
             last_bucket_id: fenced_id,

@@ -174,7 +174,7 @@ fn serve_nothing_after_return_until_recovered_controller_has_sent_its_catalog() 
     }
 
     let (position, catalog) = (Position::from_slot(0), CatalogSummary { era: 1, ..Default::default() });
-    let request = Reconciliation { position, shard_era: 0, catalog, deletions: Vec::new() };
+    let request = Reconciliation { position, shard_era: 0, catalog, deletions: Vec::new(), epoch: None };
     assert_eq!(cluster.call_leader(SHARD, ShardRequest::Reconcile(Box::new(request))), Ok(Reply::Done));
     cluster.put_value(SHARD, "key", 3);
 }

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use crate::{
     BucketId, BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, Condition, DeletionPhase, DiskId,
-    Mutation, NodeId, ObjectContent, Part, PurgedBuckets, RequestFences, ShardId, UsedTimes,
+    EpochStatus, Mutation, NodeId, ObjectContent, Part, PurgedBuckets, RequestFences, ShardId, UsedTimes,
 };
 
 /// A type whose encoding outlives a release: on disk, or in a stored hash. Implement it only with
@@ -53,6 +53,7 @@ declare_stored_types!(
         ClusterSettings,
         Condition,
         DiskId,
+        EpochStatus,
         Mutation,
         NodeId,
         ObjectContent,

@@ -170,7 +170,7 @@ pub(super) fn reconcile_shards(machine: &mut Machine, time: Duration) {
         let (position, shard_era) = (descriptor.range.start.clone(), descriptor.get_era());
         let (last_bucket_id, current_ids) = (BucketId(1), BucketIdSet::from_iter([BucketId(1)]));
         let catalog = CatalogSummary { last_bucket_id, current_ids, ..CatalogSummary::default() };
-        let request = Reconciliation { position, shard_era, catalog, deletions: Vec::new() };
+        let request = Reconciliation { position, shard_era, catalog, deletions: Vec::new(), epoch: None };
         bodies.push(RequestBody::Shard(descriptor.id, ShardRequest::Reconcile(Box::new(request))));
         false
     });
