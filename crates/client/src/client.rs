@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
 use zonemeta_protocol::{
-    ArbiterNeed, BucketOptions, BucketSummary, ClusterChange, ClusterStatus, DeleteObject, Error, ErrorCode,
-    ListObjects, Operation, Outcome, Output, Page, PlacementRequest, PlacementResponse, PlacementStatus,
-    PutObject, Record, RequestId, ShardId, ShardVerification, Written, build_uuid,
+    ArbiterNeed, ClusterChange, ClusterStatus, Error, ErrorCode, Operation, Output, PlacementRequest,
+    PlacementResponse, PlacementStatus, RequestId, ShardId, ShardVerification, build_uuid,
 };
 use zonemeta_transport::{read_clocks, read_monotonic_clock};
 
@@ -112,46 +111,6 @@ impl Client {
         self.send_submission(operation, options, recipient);
     }
 
-    pub async fn create_bucket(&self, bucket: &str, stripe_count: Option<u16>) -> Result<(), Error> {
-        self.create_bucket_with_options(bucket, stripe_count, BucketOptions::default()).await
-    }
-
-    pub async fn delete_bucket(&self, bucket: &str) -> Result<(), Error> {
-        self.execute(Operation::DeleteBucket { bucket: bucket.to_owned() }, self.options).await.map(drop)
-    }
-
-    pub async fn list_buckets(&self) -> Result<Vec<BucketSummary>, Error> {
-        execute_typed!(self, Operation::ListBuckets, Output::Buckets)
-    }
-
-    pub async fn put_object(&self, request: PutObject) -> Result<Written, Error> {
-        execute_typed!(self, Operation::PutObject(request), Output::Written)
-    }
-
-    /// An absent key is [`ErrorCode::NoSuchKey`].
-    pub async fn get_object(&self, bucket: &str, key: &str) -> Result<Record, Error> {
-        let operation = Operation::GetObject { bucket: bucket.to_owned(), key: key.to_owned() };
-        execute_typed!(self, operation, Output::Record)
-    }
-
-    pub async fn delete_object(&self, request: DeleteObject) -> Result<Written, Error> {
-        execute_typed!(self, Operation::DeleteObject(request), Output::Written)
-    }
-
-    /// Returns one page.
-    pub async fn list_objects(&self, request: ListObjects) -> Result<Page, Error> {
-        execute_typed!(self, Operation::ListObjects(request), Output::Page)
-    }
-
-    pub fn paginate_objects(&self, request: ListObjects) -> Paginator {
-        Paginator { client: self.clone(), next_request: Some(request) }
-    }
-
-    /// Fences `request_id` if its write has not committed, so that the answer is final.
-    pub async fn get_outcome(&self, request_id: RequestId) -> Result<Outcome, Error> {
-        execute_typed!(self, Operation::GetOutcome { request_id }, Output::Outcome)
-    }
-
     pub async fn locate_key(&self, bucket: &str, key: &str) -> Result<ShardId, Error> {
         let operation = Operation::LocateKey { bucket: bucket.to_owned(), key: key.to_owned() };
         execute_typed!(self, operation, Output::Shard)
@@ -245,24 +204,6 @@ impl Client {
                 AttemptCounts::default(),
             );
         }
-    }
-}
-
-/// Follows the continuation tokens of a listing.
-#[derive(Debug)]
-pub struct Paginator {
-    client: Client,
-    next_request: Option<ListObjects>,
-}
-
-impl Paginator {
-    /// Returns `None` after the last page. After an error, the next call fetches the same page again.
-    pub async fn fetch_page(&mut self) -> Result<Option<Page>, Error> {
-        let Some(request) = &mut self.next_request else { return Ok(None) };
-        let page = self.client.list_objects(request.clone()).await?;
-        request.continuation_token.clone_from(&page.next_continuation_token);
-        self.next_request.take_if(|request| request.continuation_token.is_none());
-        Ok(Some(page))
     }
 }
 

@@ -1,0 +1,35 @@
+//! The operations on buckets.
+
+use zonemeta_protocol::limits::{MAX_VERSION_FLOOR, validate_range};
+use zonemeta_protocol::{BucketOptions, BucketSummary, Error, Operation, Output};
+
+use crate::client::{Client, execute_typed};
+
+impl Client {
+    pub async fn create_bucket(&self, bucket: &str, stripe_count: Option<u16>) -> Result<(), Error> {
+        self.create_bucket_with_options(bucket, stripe_count, BucketOptions::default()).await
+    }
+
+    pub async fn create_bucket_with_options(
+        &self,
+        bucket: &str,
+        stripe_count: Option<u16>,
+        options: BucketOptions,
+    ) -> Result<(), Error> {
+        validate_range("version_floor", options.version_floor, 0, MAX_VERSION_FLOOR)?;
+        let operation = Operation::CreateBucket { bucket: bucket.to_owned(), stripe_count, options };
+        self.execute(operation, self.options).await.map(drop)
+    }
+
+    pub async fn get_bucket(&self, bucket: &str) -> Result<BucketSummary, Error> {
+        execute_typed!(self, Operation::GetBucket { bucket: bucket.to_owned() }, Output::Bucket)
+    }
+
+    pub async fn delete_bucket(&self, bucket: &str) -> Result<(), Error> {
+        self.execute(Operation::DeleteBucket { bucket: bucket.to_owned() }, self.options).await.map(drop)
+    }
+
+    pub async fn list_buckets(&self) -> Result<Vec<BucketSummary>, Error> {
+        execute_typed!(self, Operation::ListBuckets, Output::Buckets)
+    }
+}

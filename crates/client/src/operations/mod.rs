@@ -1,0 +1,9 @@
+//! The typed methods of [`crate::Client`], in one module for each family of operations.
+
+mod buckets;
+mod garbage;
+mod listings;
+mod objects;
+mod uploads;
+
+pub use self::listings::Paginator;

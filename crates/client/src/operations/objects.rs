@@ -1,0 +1,68 @@
+//! The operations on the record or a version of one key.
+
+use zonemeta_protocol::{
+    DeleteObject, Error, Imported, ImportedVersion, Mutation, Operation, Outcome, Output, PutObject, Record,
+    Relocation, RequestId, Revised, WriteTarget, Written,
+};
+
+use crate::client::{Client, execute_typed};
+
+impl Client {
+    pub async fn put_object(&self, request: PutObject) -> Result<Written, Error> {
+        execute_typed!(self, Operation::PutObject(request), Output::Written)
+    }
+
+    /// An absent key is `no_such_key`.
+    pub async fn get_object(&self, bucket: &str, key: &str) -> Result<Record, Error> {
+        let operation = Operation::GetObject { bucket: bucket.to_owned(), key: key.to_owned() };
+        execute_typed!(self, operation, Output::Record)
+    }
+
+    /// An absent version or a delete marker is `no_such_key`.
+    pub async fn get_version(&self, bucket: &str, key: &str, version: u64) -> Result<Record, Error> {
+        let operation = Operation::GetVersion { bucket: bucket.to_owned(), key: key.to_owned(), version };
+        execute_typed!(self, operation, Output::Record)
+    }
+
+    pub async fn delete_object(&self, request: DeleteObject) -> Result<Written, Error> {
+        execute_typed!(self, Operation::DeleteObject(request), Output::Written)
+    }
+
+    /// Removes a version or a delete marker permanently.
+    pub async fn delete_version(&self, target: WriteTarget, version: u64) -> Result<Written, Error> {
+        execute_typed!(
+            self,
+            Operation::from_mutation(target, Mutation::DeleteVersion { version }),
+            Output::Written
+        )
+    }
+
+    pub async fn relocate_object(
+        &self,
+        target: WriteTarget,
+        relocation: Relocation,
+    ) -> Result<Revised, Error> {
+        execute_typed!(
+            self,
+            Operation::from_mutation(target, Mutation::Relocate(relocation)),
+            Output::Relocated
+        )
+    }
+
+    pub async fn import_object(
+        &self,
+        target: WriteTarget,
+        version: ImportedVersion,
+    ) -> Result<Imported, Error> {
+        execute_typed!(
+            self,
+            Operation::from_mutation(target, Mutation::Import(Box::new(version))),
+            Output::Imported
+        )
+    }
+
+    /// Fences `request_id` if its write has not committed, so that the answer is final.
+    pub async fn get_outcome(&self, request_id: RequestId) -> Result<Outcome, Error> {
+        execute_typed!(self, Operation::GetOutcome { request_id }, Output::Outcome)
+    }
+}
