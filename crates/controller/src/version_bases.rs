@@ -14,9 +14,20 @@ const LEGACY_VERSIONS_PER_BUCKET_ID: u64 = 1 << 13;
 impl Counters {
     /// Returns the `version_base` of the next bucket of `entry`.
     pub fn compute_version_base(&self, entry: &CatalogEntry, version_floor: u64) -> Result<u64, Error> {
-        let Some(EpochStatus { epoch, entered_epoch }) = self.epoch_status else {
-            return self.compute_legacy_base(entry, version_floor);
+        let version_base = match self.epoch_status {
+            Some(status) => self.compute_epoch_base(status, entry, version_floor)?,
+            None => self.compute_legacy_base(entry, version_floor)?,
         };
+        let parameter = format!("the version_base of bucket {:?}", entry.name);
+        validate_range(&parameter, version_base, 0, MAX_INTEGER - 1).map(|()| version_base)
+    }
+
+    fn compute_epoch_base(
+        &self,
+        EpochStatus { epoch, entered_epoch }: EpochStatus,
+        entry: &CatalogEntry,
+        version_floor: u64,
+    ) -> Result<u64, Error> {
         let max_deleted_version = entry.get_max_deleted_version();
         if version_floor > max_deleted_version {
             epoch.validate_floor("version_floor", version_floor)?;
@@ -61,12 +72,6 @@ impl Counters {
         if version_base == 0 || version_floor > predecessor.map_or(0, |bucket| bucket.version_base) {
             version_base = version_base.max(version_floor + self.compute_legacy_skip());
         }
-        validate_range(
-            &format!("the version_base of bucket {:?}", entry.name),
-            version_base,
-            0,
-            MAX_INTEGER - 1,
-        )?;
         Ok(version_base)
     }
 

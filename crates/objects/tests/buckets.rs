@@ -146,15 +146,21 @@ fn reject_write_outside_the_stripe_of_its_key() {
 }
 
 #[test]
-fn add_version_base_without_changing_the_counter_or_the_digest() {
-    let mut shard = Shard::new();
-    let put = build_put("key", shard.generate_uuid(), &[]);
-    let delete = build_delete("key", shard.generate_uuid());
-    assert_eq!(get_version(shard.execute_request(set_version_base(put.clone(), 1000))), 1001);
-    assert_eq!(get_version(shard.execute_request(set_version_base(put, u64::MAX))), 1001);
-    assert_eq!(get_version(shard.execute_request(set_version_base(delete, 1000))), 1002);
-    shard.change_leader();
-    assert_eq!(shard.execute_request(build_state_change(1, Fenced)), build_report(1, Fenced, true, 2));
+fn assign_versions_above_base_without_changing_the_digest() {
+    for (cluster_version, expected_counter) in [(6, 2), (WIRE_VERSION, 1002)] {
+        let mut shard = Shard::new();
+        shard.cluster_version = cluster_version;
+        let put = build_put("key", shard.generate_uuid(), &[]);
+        let delete = build_delete("key", shard.generate_uuid());
+        assert_eq!(get_version(shard.execute_request(set_version_base(put.clone(), 1000))), 1001);
+        assert_eq!(get_version(shard.execute_request(set_version_base(put, u64::MAX))), 1001);
+        assert_eq!(get_version(shard.execute_request(set_version_base(delete, 1000))), 1002);
+        shard.change_leader();
+        assert_eq!(
+            shard.execute_request(build_state_change(1, Fenced)),
+            build_report(1, Fenced, true, expected_counter)
+        );
+    }
 }
 
 #[test]
@@ -176,16 +182,4 @@ fn probe_for_objects_without_fencing() {
         assert_eq!(answer, build_report(PROBE_ATTEMPT, Fenced, is_empty, 0));
         shard.put_object("key", &[]);
     }
-}
-
-/// Each recreation of the name adds the reported counter to its versions.
-#[test]
-#[should_panic(expected = "the counter includes writes to other buckets")]
-fn known_issue_report_the_whole_shard_counter_at_a_deletion() {
-    let mut shard = Shard::new();
-    shard.put_object("key", &[]);
-    let (position, layout) = (Position::from_slot(0), BucketLayout::new(BucketId(8), 1));
-    let answer =
-        shard.execute_request(ShardRequest::SetBucketState { position, layout, attempt: 1, state: Fenced });
-    assert_eq!(answer, build_report(1, Fenced, true, 0), "the counter includes writes to other buckets");
 }

@@ -143,7 +143,7 @@ fn skip_an_import_that_is_older_than_a_put_or_a_delete() {
 fn reject_an_import_that_would_exhaust_the_shard_counter() {
     assert_invalid(
         execute_mutation(&mut Shard::new(), "key", false, build_import(MAX_IMPORTED_COUNTER, 0)),
-        "version_floor",
+        "admin advance-epoch",
     );
 }
 

@@ -113,7 +113,7 @@ impl RecoveryEpoch {
             // A purged bucket leaves no ID, but its creation took a catalog version.
             max_bucket_id = max_bucket_id.max(if entry.get_era() == 0 { entry.version } else { 0 });
             for bucket in entry.current.iter().chain(entry.deleted.last()) {
-                max_base = max_base.max(bucket.version_base);
+                max_base = max_base.max(bucket.version_base + bucket.max_version_counter);
                 max_bucket_id = max_bucket_id.max(bucket.layout.bucket_id.0.into());
             }
         }

@@ -110,17 +110,20 @@ fn rule_11_ignores_a_delayed_begin_after_its_attempt_was_aborted() {
 }
 
 #[test]
-fn accumulate_version_base_across_recreations() {
-    let mut controller = Controller::new(3);
-    for index in 0..3 {
-        let bucket = controller.fetch_entry(build_create("photos", index)).current.unwrap();
-        assert_eq!(bucket.version_base, index * VERSION_COUNTER);
-        for is_empty in [false, true] {
-            controller.run_deletion("photos", bucket.layout.bucket_id, is_empty);
+fn accumulate_version_base_across_recreations_only_at_version_6() {
+    for (cluster_version, multiples) in [(6, [0, 1, 2]), (WIRE_VERSION, [0, 1, 1])] {
+        let mut controller = Controller::new(3);
+        controller.node_version = cluster_version;
+        for index in 0..3 {
+            let bucket = controller.fetch_entry(build_create("photos", index)).current.unwrap();
+            assert_eq!(bucket.version_base, multiples[index as usize] * VERSION_COUNTER);
+            for is_empty in [false, true] {
+                controller.run_deletion("photos", bucket.layout.bucket_id, is_empty);
+            }
+            controller.change_leader(3);
         }
-        controller.change_leader(3);
+        assert_eq!(controller.fetch_entry(build_create("videos", 1)).current.unwrap().version_base, 0);
     }
-    assert_eq!(controller.fetch_entry(build_create("videos", 1)).current.unwrap().version_base, 0);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod catalog;
 mod deferred_moves;
 mod delayed_changes;
+mod epochs;
 mod harness;
 mod placement;
 mod reconciliation;

@@ -43,6 +43,11 @@ impl Bucket {
         }
     }
 
+    pub fn at_version_6(mut self) -> Bucket {
+        self.shard.cluster_version = 6;
+        self
+    }
+
     pub fn get_layout(&self) -> BucketLayout {
         *self.layouts.last().unwrap()
     }
@@ -208,7 +213,10 @@ impl Bucket {
         else {
             panic!("the bucket is not empty")
         };
-        self.max_deleted_version = self.version_base + version_counter;
+        self.max_deleted_version = match Feature::RecoveryEpochs.is_enabled(self.shard.cluster_version) {
+            true => self.version_base.max(version_counter),
+            false => self.version_base + version_counter,
+        };
     }
 
     pub fn recreate_bucket(&mut self) {

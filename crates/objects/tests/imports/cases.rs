@@ -60,12 +60,13 @@ fn refuse_collected_bytes_of_a_deleted_bucket_with_the_floor_of_its_source() {
 
 #[test]
 fn refuse_collected_bytes_of_a_deleted_bucket_from_a_cluster_that_was_restored_from_it() {
-    // The floor is just high enough for the import to be valid.
-    let (mut bucket, version) = (Bucket::new(false, MAX_IMPORTED_COUNTER), RESTORED_FLOOR + 1);
+    let (mut bucket, version) = (Bucket::new(false, 0), RESTORED_FLOOR + 1);
     bucket.put_volumes(KEY, &[1]);
     bucket.delete_key(KEY, None);
     bucket.collect_garbage();
     bucket.recreate_bucket();
+    let request = ShardRequest::EnterEpoch { position: Position::from_slot(0), epoch: RecoveryEpoch(1) };
+    bucket.shard.execute_request(request).unwrap();
     assert_eq!(bucket.import_version(KEY, &build_import(version, version, 1, &[1])), Refused);
     assert_eq!(bucket.import_version(KEY, &build_import(version, version, 1, &[])), Imported);
 }
@@ -73,7 +74,7 @@ fn refuse_collected_bytes_of_a_deleted_bucket_from_a_cluster_that_was_restored_f
 /// `recreate_bucket` chooses the base as a controller of 0.2.0 did.
 #[test]
 fn refuse_collected_bytes_in_a_bucket_that_the_previous_release_recreated() {
-    let mut bucket = Bucket::new(false, 0);
+    let mut bucket = Bucket::new(false, 0).at_version_6();
     assert_eq!(bucket.restore_version(KEY, &build_import(10, 10, 10, &[1])), Imported);
     bucket.delete_key(KEY, None);
     bucket.collect_garbage();
@@ -87,7 +88,8 @@ fn refuse_collected_bytes_in_a_bucket_that_the_previous_release_recreated() {
 
 #[test]
 fn undo_no_delete_that_the_previous_release_executed() {
-    let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[]));
+    let (mut bucket, import) =
+        (Bucket::new(false, RESTORED_FLOOR).at_version_6(), build_import(1, 1, 1, &[]));
     assert_eq!(bucket.restore_version("key", &import), Imported);
     bucket.delete_key("key", None);
     bucket.erase_tombstones();
@@ -182,7 +184,7 @@ fn restore_a_recently_deleted_record_on_request() {
 fn report_a_deleted_bucket_before_checking_an_import_against_its_options() {
     let marker = ImportedVersion { is_delete_marker: true, ..build_import(1, 1, 1, &[]) };
     for (import, option) in
-        [(marker, "versioning"), (build_import(1, 2 * MAX_IMPORTED_COUNTER, 1, &[]), "version_floor")]
+        [(marker, "versioning"), (build_import(1, 2 * MAX_IMPORTED_COUNTER, 1, &[]), "admin advance-epoch")]
     {
         let (mut bucket, mutation) = (Bucket::new(false, 0), Mutation::Import(Box::new(import)));
         assert_invalid(bucket.write_key(KEY, mutation.clone()), option);
@@ -200,8 +202,8 @@ fn accept_every_version_that_the_bucket_has_assigned() {
 }
 
 #[test]
-fn raise_only_the_versions_of_the_importing_bucket() {
-    let mut bucket = Bucket::new(false, 0);
+fn raise_only_the_versions_of_the_importing_bucket_at_version_6() {
+    let mut bucket = Bucket::new(false, 0).at_version_6();
     assert_eq!(bucket.import_version(KEY, &build_import(1, MAX_IMPORTED_COUNTER, 1, &[])), Imported);
     assert_eq!(bucket.shard.put_object("key of another bucket", &[]).1, 1);
     bucket.shard.become_child(bucket.get_layout().locate_key(KEY));
