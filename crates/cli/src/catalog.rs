@@ -5,8 +5,8 @@ use futures_util::{StreamExt, stream};
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::limits::validate_bucket_name;
 use zonemeta_protocol::{
-    BucketInfo, BucketLayout, BucketState, CatalogEntry, ControlRequest, ControlResponse, Error, ErrorCode,
-    Operation, Output, PositionRange, Reply, ShardId, ShardRequest,
+    BucketCommand, BucketInfo, BucketLayout, BucketRequest, CatalogEntry, ControlRequest, ControlResponse,
+    Error, ErrorCode, Operation, Output, PositionRange, Reply, ShardId,
 };
 
 const CONCURRENT_STRIPE_COUNT: usize = 64;
@@ -41,52 +41,23 @@ pub async fn list_buckets(client: &Client, options: Options) -> Result<Vec<(Stri
     }
 }
 
-/// Sends [`BucketState::Open`] of `attempt` to every shard of the bucket, and returns the attempt and the state that each
-/// then has. A failure in one stripe stops no other.
-pub async fn open_bucket(
-    client: &Client,
-    layout: BucketLayout,
-    attempt: u64,
-) -> Result<Vec<(u64, BucketState)>> {
-    set_bucket_state(client, layout, attempt, BucketState::Open).await
-}
-
-/// Like [`open_bucket`], for any `state`.
-pub async fn set_bucket_state(
-    client: &Client,
-    layout: BucketLayout,
-    attempt: u64,
-    state: BucketState,
-) -> Result<Vec<(u64, BucketState)>> {
-    let calls = stream::iter(layout.iter_stripe_ranges())
-        .map(|range| set_stripe_state(client, layout, attempt, state, range));
-    let results: Vec<_> = calls.buffer_unordered(CONCURRENT_STRIPE_COUNT).collect().await;
-    Ok(results.into_iter().collect::<Result<Vec<_>>>()?.concat())
-}
-
-async fn set_stripe_state(
-    client: &Client,
-    layout: BucketLayout,
-    attempt: u64,
-    state: BucketState,
-    mut range: PositionRange,
-) -> Result<Vec<(u64, BucketState)>> {
-    let mut statuses = Vec::new();
-    while range.start < range.end {
-        let position = range.start;
-        let request = Box::new(ShardRequest::SetBucketState { position, layout, attempt, state });
-        // The client routes a request that has a position by that, and ignores its shard ID.
-        let operation = Operation::CallShard { shard_id: ShardId::CONTROLLER, request };
-        if let Output::Reply(reply) = client.execute(operation, Options::default()).await?
-            && let Reply::BucketState { attempt, state, shard_end, .. } = *reply
-        {
-            statuses.push((attempt, state));
+/// Sends [`BucketCommand::ExtendRetention`] to every shard of the bucket. A failure in one stripe stops no other.
+pub async fn extend_bucket_retention(client: &Client, layout: BucketLayout) {
+    let call_shards = async |mut range: PositionRange| {
+        while range.start < range.end {
+            let request =
+                BucketRequest { position: range.start, layout, command: BucketCommand::ExtendRetention };
+            // The client routes a request that has a position by that, and ignores its shard ID.
+            let operation =
+                Operation::CallShard { shard_id: ShardId::CONTROLLER, request: Box::new(request.into()) };
+            let Ok(Output::Reply(reply)) = client.execute(operation, Options::default()).await else {
+                return;
+            };
+            let Reply::BucketState { shard_end, .. } = *reply else { return };
             range.start = shard_end;
-        } else {
-            bail!("a shard sent a malformed reply to SetBucketState");
         }
-    }
-    Ok(statuses)
+    };
+    stream::iter(layout.iter_stripe_ranges()).for_each_concurrent(CONCURRENT_STRIPE_COUNT, call_shards).await;
 }
 
 pub async fn call_controller(

@@ -205,7 +205,10 @@ impl Catalog {
         match bucket.deletion_phase.take()? {
             DeletionPhase::Fencing => return None,
             DeletionPhase::Aborting => {}
-            DeletionPhase::Committing => entry.deleted.extend(entry.current.take()),
+            DeletionPhase::Committing => {
+                entry.deleted.extend(entry.current.take());
+                entry.updates = Default::default();
+            }
         }
         Some(self.assign_version(entry))
     }
@@ -263,7 +266,7 @@ impl Catalog {
         }
     }
 
-    fn assign_version(&mut self, entry: CatalogEntry) -> CatalogEntry {
+    pub fn assign_version(&mut self, entry: CatalogEntry) -> CatalogEntry {
         self.counters.catalog_version += 1;
         CatalogEntry { version: self.counters.catalog_version, ..entry }
     }
@@ -290,6 +293,6 @@ fn count_items(entry: &CatalogEntry) -> usize {
     entry.deleted.len() + entry.fences.get_uuid_count()
 }
 
-fn find_current(entry: &mut CatalogEntry, bucket_id: BucketId) -> Option<&mut BucketInfo> {
+pub(crate) fn find_current(entry: &mut CatalogEntry, bucket_id: BucketId) -> Option<&mut BucketInfo> {
     entry.current.as_mut().filter(|bucket| bucket.layout.bucket_id == bucket_id)
 }

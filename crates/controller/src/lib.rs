@@ -2,9 +2,11 @@
 
 mod administration;
 mod arbiter_needs;
+mod bucket_updates;
 mod cache;
 mod catalog;
 mod counters;
+mod descriptor_exchange;
 mod epochs;
 mod load_trend;
 mod machine;

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
     BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, ERA_SHIFT, Error,
-    ErrorCode, MAX_NODE_COUNT, MonotonicTime, NodeMode, Operation, PlacementRequest, PlacementResponse,
-    PlacementStatus, PlannedChange, Rejection, Reply, ShardId, ShardRequest, SigningKey,
+    ErrorCode, Feature, MAX_NODE_COUNT, MonotonicTime, NodeMode, Operation, PlacementRequest,
+    PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply, ShardId, ShardRequest, SigningKey,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
@@ -143,7 +143,9 @@ impl ControlMachine {
                 let result = self.evaluate_placement_request(context, reply_id, *request).transpose();
                 result.map(|result| result.map(ControlResponse::Placement))
             }
-            ControlRequest::CreateBucket { .. } | ControlRequest::BeginDeletion { .. }
+            ControlRequest::CreateBucket { .. }
+            | ControlRequest::BeginDeletion { .. }
+            | ControlRequest::BeginBucketUpdate { .. }
                 if self.is_reconciling() =>
             {
                 return context.effects.responses.push((reply_id, Err(Rejection::RECONCILING)));
@@ -255,8 +257,8 @@ impl ControlMachine {
             ControlRequest::ListChanges { after_version } => {
                 return Ok(ControlResponse::Entries(catalog.list_changes(*after_version)));
             }
-            ControlRequest::ReportReconciliation { descriptor, catalog_era } => {
-                self.handle_reconciliation_report(context, descriptor, *catalog_era)?;
+            ControlRequest::ReportReconciliation { descriptor, catalog_era, report } => {
+                self.handle_reconciliation_report(context, descriptor, *catalog_era, report)?;
                 return Ok(ControlResponse::Done);
             }
             ControlRequest::ReportDamage { node_id, shard_ids } => {
@@ -310,23 +312,40 @@ impl ControlMachine {
                 )
             }
             ControlRequest::Retired => return Err(Error::from_retired_request()),
+            ControlRequest::BeginBucketUpdate { name, bucket_id, last_generation, update } => {
+                Feature::BucketSettings
+                    .check_enabled(self.cluster_version.max(context.cluster_version), "update_bucket")?;
+                (name, catalog.begin_update(name, *bucket_id, *last_generation, update)?)
+            }
+            ControlRequest::FinishBucketUpdate { name, bucket_id, settings } => {
+                (name, catalog.finish_update(name, *bucket_id, settings))
+            }
             ControlRequest::FinishDeletion { name, bucket_id, attempt } => {
                 (name, catalog.finish_deletion(name, *bucket_id, *attempt))
             }
         };
         if let Some(entry) = change {
-            self.write_row(rows::encode_entry(&entry));
-            if entry.current.is_some() {
+            let has_bucket = entry.current.is_some();
+            self.store_entry(context.now.monotonic, entry);
+            if has_bucket {
                 self.remove_fences(name);
             }
-            self.insert_entry(context.now.monotonic, entry);
         } else {
             validate_bucket_name(name)?;
         }
         Ok(ControlResponse::Entry(self.catalog.get_entry(name)))
     }
 
-    pub(crate) fn insert_entry(&mut self, now: MonotonicTime, mut entry: CatalogEntry) {
+    /// Writes the rows of a changed entry in one proposal.
+    pub(crate) fn store_entry(&mut self, now: MonotonicTime, entry: CatalogEntry) {
+        let batch = self.open_batch();
+        for (key, value) in [rows::encode_entry(&entry)].into_iter().chain(rows::encode_updates(&entry)) {
+            batch.put_row(&key, &value);
+        }
+        self.insert_entry(now, entry);
+    }
+
+    fn insert_entry(&mut self, now: MonotonicTime, mut entry: CatalogEntry) {
         let sign_bucket = |bucket: &BucketInfo| {
             self.signing_key.sign_bucket(
                 bucket.layout.bucket_id,

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use zonemeta_protocol::{
-    BucketId, BucketInfo, CatalogSummary, ERA_SHIFT, Error, Operation, Position, Reconciliation,
-    ShardDescriptor, ShardId, ShardRequest,
+    BucketId, BucketInfo, CatalogSummary, DescriptorReport, Error, Feature, MAX_PAGE_DESCRIPTOR_COUNT,
+    Operation, Reconciliation, ShardDescriptor, ShardId, ShardRequest,
 };
 use zonemeta_replication::MachineContext;
 
 use crate::catalog::Catalog;
+use crate::descriptor_exchange::CatalogDescriptors;
 use crate::machine::ControlMachine;
 use crate::planning::validate_descriptor;
 use crate::rows;
@@ -16,6 +17,8 @@ use crate::topology::MapChange;
 
 const MAX_REQUESTS_PER_TICK: usize = 1024;
 const MAX_REQUEST_BYTES_PER_TICK: usize = 4 << 20;
+/// What a descriptor counts toward that limit even if the shard does not get it.
+const BYTES_PER_EXAMINED_DESCRIPTOR: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct ReconciliationProgress {
@@ -23,18 +26,21 @@ pub(crate) struct ReconciliationProgress {
     pub completed_era: u64,
     /// The shards that have reported the catalog's era to this leader.
     confirmed_ids: BTreeSet<ShardId>,
+    /// The buckets whose lost deletion one of them has committed.
+    deleted_ids: BTreeSet<BucketId>,
     /// The index in the map at which the next tick continues, so that unavailable shards do not starve others.
     next_shard_index: usize,
     /// The requests since the last tick.
     request_count: usize,
+    request_bytes: usize,
     template: Option<RequestTemplate>,
 }
 
 /// The fields that the requests to all shards share.
 struct RequestTemplate {
     catalog_version: u64,
-    request: Reconciliation,
-    size_bytes: usize,
+    summary: CatalogSummary,
+    descriptors: CatalogDescriptors,
 }
 
 impl RequestTemplate {
@@ -47,19 +53,8 @@ impl RequestTemplate {
             current_ids: current().map(get_id).collect(),
             deleted_ids: catalog.iter_entries().flat_map(|entry| &entry.deleted).map(get_id).collect(),
         };
-        let deletions = current()
-            .filter(|bucket| bucket.deletion_attempt > catalog.era << ERA_SHIFT)
-            .map(|bucket| (bucket.layout, bucket.deletion_attempt, bucket.get_shard_state()))
-            .collect();
-        let request = Reconciliation {
-            position: Position::default(),
-            shard_era: 0,
-            epoch: None,
-            catalog: summary,
-            deletions,
-        };
-        let size_bytes = request.measure_encoded_bytes();
-        RequestTemplate { catalog_version: catalog.counters.catalog_version, request, size_bytes }
+        let descriptors = CatalogDescriptors::new(catalog);
+        RequestTemplate { catalog_version: catalog.counters.catalog_version, summary, descriptors }
     }
 }
 
@@ -78,14 +73,13 @@ impl ControlMachine {
         self.catalog.era = era;
         for name in Vec::from_iter(self.catalog.iter_entries().map(|entry| entry.name.clone())) {
             let entry = self.catalog.recover_entry(&name);
-            self.write_row(rows::encode_entry(&entry));
-            self.insert_entry(context.now.monotonic, entry);
+            self.store_entry(context.now.monotonic, entry);
         }
         self.write_row(rows::encode_eras(era, self.reconciliation.completed_era));
     }
 
     pub(crate) fn tick_reconciliation(&mut self, context: &mut MachineContext<'_>) {
-        self.reconciliation.request_count = 0;
+        (self.reconciliation.request_count, self.reconciliation.request_bytes) = (0, 0);
         self.start_reconciliation(context);
         if !self.is_reconciling() {
             return;
@@ -98,7 +92,7 @@ impl ControlMachine {
                 break;
             }
         }
-        self.finish_reconciliation();
+        self.finish_reconciliation(context);
     }
 
     pub(crate) fn handle_reconciliation_report(
@@ -106,6 +100,7 @@ impl ControlMachine {
         context: &mut MachineContext<'_>,
         descriptor: &ShardDescriptor,
         catalog_era: Option<u64>,
+        report: &DescriptorReport,
     ) -> Result<(), Error> {
         validate_descriptor(descriptor)?;
         // This also adds the child of a split that the map lacks.
@@ -119,18 +114,28 @@ impl ControlMachine {
         }
         if catalog_era != Some(self.catalog.era) {
             self.send_catalog(context, descriptor);
+            return Ok(());
+        }
+        self.adopt_settings(context, &report.newer_settings);
+        if self.is_reconciling() {
+            self.reconciliation.deleted_ids.extend(&report.deleted_ids);
+        }
+        if let Some(first_id) = report.next_id {
+            // A shard that waited for the next tick would start again, so only first pages are limited.
+            self.send_page(context, descriptor, first_id);
         } else if self.is_reconciling() {
             self.reconciliation.confirmed_ids.insert(descriptor.id);
-            self.finish_reconciliation();
+            self.finish_reconciliation(context);
         }
         Ok(())
     }
 
-    fn finish_reconciliation(&mut self) {
+    fn finish_reconciliation(&mut self, context: &mut MachineContext<'_>) {
         let (shards, confirmed_ids) = (&self.topology.get_map().shards, &self.reconciliation.confirmed_ids);
         if confirmed_ids.len() >= shards.len() && shards.iter().all(|shard| confirmed_ids.contains(&shard.id))
         {
-            let era = self.catalog.era;
+            let (era, deleted_ids) = (self.catalog.era, std::mem::take(&mut self.reconciliation.deleted_ids));
+            self.restart_deletions(context, &deleted_ids);
             self.reconciliation = ReconciliationProgress { completed_era: era, ..Default::default() };
             self.write_row(rows::encode_eras(era, era));
         }
@@ -138,21 +143,33 @@ impl ControlMachine {
 
     /// Returns false if the request must wait for another tick.
     fn send_catalog(&mut self, context: &mut MachineContext<'_>, shard: &ShardDescriptor) -> bool {
-        let ReconciliationProgress { template, request_count, .. } = &mut self.reconciliation;
-        if *request_count >= MAX_REQUESTS_PER_TICK {
-            return false;
+        let has_capacity = self.reconciliation.request_count < MAX_REQUESTS_PER_TICK
+            && self.reconciliation.request_bytes < MAX_REQUEST_BYTES_PER_TICK;
+        if has_capacity {
+            self.send_page(context, shard, BucketId(0));
         }
+        has_capacity
+    }
+
+    fn send_page(&mut self, context: &mut MachineContext<'_>, shard: &ShardDescriptor, first_id: BucketId) {
+        let is_provisional = self.is_reconciling();
+        let ReconciliationProgress { template, request_count, request_bytes, .. } = &mut self.reconciliation;
         template.take_if(|template| template.catalog_version != self.catalog.counters.catalog_version);
-        let template = template.get_or_insert_with(|| RequestTemplate::new(&self.catalog));
-        if *request_count * template.size_bytes >= MAX_REQUEST_BYTES_PER_TICK {
-            return false;
-        }
-        *request_count += 1;
+        let RequestTemplate { summary, descriptors, .. } =
+            template.get_or_insert_with(|| RequestTemplate::new(&self.catalog));
         let (position, shard_era) = (shard.range.start.clone(), shard.get_era());
         let epoch = self.catalog.counters.find_epoch();
-        let request = Reconciliation { position, shard_era, epoch, ..template.request.clone() };
+        let mut request =
+            Reconciliation { position, shard_era, epoch, catalog: summary.clone(), ..Default::default() };
+        if Feature::BucketSettings.is_enabled(self.cluster_version.max(context.cluster_version)) {
+            request.page = descriptors.build_page(&shard.range, first_id, is_provisional);
+        } else {
+            request.set_deletions(&descriptors.0);
+        }
+        *request_count += 1;
+        *request_bytes += request.measure_encoded_bytes()
+            + descriptors.0.len().min(MAX_PAGE_DESCRIPTOR_COUNT) * BYTES_PER_EXAMINED_DESCRIPTOR;
         let request = Box::new(ShardRequest::Reconcile(Box::new(request)));
         self.run_when_applied(context, Operation::CallShard { shard_id: shard.id, request });
-        true
     }
 }

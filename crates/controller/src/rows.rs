@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use zonemeta_protocol::{
-    CatalogEntry, ClusterSettings, NodeMode, RequestFences, ShardId, codec, declare_stored_types,
+    BucketId, CatalogEntry, ClusterSettings, NodeMode, RequestFences, ShardId, UpdateState, codec,
+    declare_stored_types,
 };
 use zonemeta_replication::row_keys::encode_shard_key;
 use zonemeta_storage::{RowReader, ScanStep, StorageResult};
@@ -17,6 +18,8 @@ const SETTINGS_KIND: u8 = 1;
 /// The latest change of each node and shard, with its version.
 const MAP_CHANGE_KIND: u8 = 2;
 const CATALOG_KIND: u8 = 3;
+/// The updates of the last bucket of each name that had any.
+const BUCKET_UPDATES_KIND: u8 = 4;
 const PENDING_FENCES_KIND: u8 = 8;
 const CLUSTER_VERSION_KIND: u8 = 12;
 /// The era of the catalog's entries, and the latest era that every shard has committed.
@@ -49,7 +52,17 @@ fn encode_row_key(kind: u8, name: &[u8]) -> Vec<u8> {
 
 /// The fences and the purged times are stored only if there are any.
 pub(crate) fn encode_entry(entry: &CatalogEntry) -> Row {
-    let CatalogEntry { name, version, current, deleted, purged, purged_times, fences, signature: _ } = entry;
+    let CatalogEntry {
+        name,
+        version,
+        current,
+        deleted,
+        purged,
+        purged_times,
+        fences,
+        signature: _,
+        updates: _,
+    } = entry;
     let mut value = codec::encode_stored(&(name, version, current, deleted, purged));
     if *fences != RequestFences::default() || purged_times.is_some() {
         codec::encode_stored_into(fences, &mut value);
@@ -71,8 +84,25 @@ fn decode_entry(value: &[u8]) -> Result<CatalogEntry, codec::DecodeError> {
         purged,
         purged_times,
         fences,
-        signature: Default::default(),
+        ..CatalogEntry::default()
     })
+}
+
+pub(crate) fn encode_updates(entry: &CatalogEntry) -> Option<Row> {
+    let bucket = entry.current.as_ref().filter(|_| entry.updates != UpdateState::default())?;
+    let value = codec::encode_stored(&(bucket.layout.bucket_id, codec::Tagged(&entry.updates)));
+    Some((encode_row_key(BUCKET_UPDATES_KIND, entry.name.as_bytes()), value))
+}
+
+fn load_entries(reader: &dyn RowReader) -> StorageResult<Vec<CatalogEntry>> {
+    let mut entries = decode_rows(reader, CATALOG_KIND, decode_entry)?;
+    let mut updates: BTreeMap<BucketId, codec::Tagged<UpdateState>> =
+        load_rows(reader, BUCKET_UPDATES_KIND)?.into_iter().collect();
+    for entry in &mut entries {
+        let stored = entry.current.as_ref().and_then(|bucket| updates.remove(&bucket.layout.bucket_id));
+        entry.updates = stored.unwrap_or_default().0;
+    }
+    Ok(entries)
 }
 
 pub(crate) fn encode_fences(name: &str, fences: &RequestFences) -> Row {
@@ -124,7 +154,7 @@ pub(crate) fn load_state(reader: &dyn RowReader) -> StorageResult<StoredState> {
         removed_addresses: load_rows(reader, REMOVED_ADDRESS_KIND)?,
         eras: load_rows(reader, ERAS_KIND)?.pop().unwrap_or_default(),
         map_changes: load_rows(reader, MAP_CHANGE_KIND)?,
-        entries: decode_rows(reader, CATALOG_KIND, decode_entry)?,
+        entries: load_entries(reader)?,
         pending_fences: load_rows(reader, PENDING_FENCES_KIND)?,
     })
 }

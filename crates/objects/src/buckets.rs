@@ -1,88 +1,20 @@
-//! A shard's part in bucket deletion (safety rule 11).
-//!
-//! A bucket's status has a row at the start of each part of a stripe that the shard holds. A split within a stripe
-//! adds one row, so each child inherits exactly the statuses of its own buckets.
+//! Serves the requests about a whole bucket, and applies its descriptor to reads and writes (safety rule 11).
 
-use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
-    BucketId, BucketLayout, BucketState, ERA_SHIFT, PROBE_ATTEMPT, Position, PositionRange, Rejection, Reply,
-    codec,
+    BucketCommand, BucketId, BucketLayout, BucketSettings, BucketState, BucketStatus, Feature, PositionRange,
+    Rejection, Reply, Stripes,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
-use zonemeta_storage::{RowReader, ScanStep, StorageResult, WriteBatchBuilder};
+use zonemeta_storage::{RowReader, ScanStep, StorageResult};
 
+use crate::lookup::{KeyAction, KeyRequest};
 use crate::machine::{ObjectMachine, ReadResult, start_request_read};
-use crate::pipeline::{Sequenced, Waiter};
-use crate::reconciliation::ReconciledState;
-use crate::rows::{
-    BUCKET_FAMILY, RECORD_FAMILY, UPLOAD_FAMILY, VERSION_FAMILY, encode_position_key, visit_rows,
-};
-use crate::tombstone_retention::{self, RetentionTable};
+use crate::pipeline::Waiter;
+use crate::rows::{RECORD_FAMILY, UPLOAD_FAMILY, VERSION_FAMILY, encode_position_key};
+use crate::validation::get_bucket_id;
 
-/// Ordered by precedence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct BucketStatus {
-    pub attempt: u64,
-    pub state: BucketState,
-}
-
-impl BucketStatus {
-    const INITIAL: BucketStatus = BucketStatus { attempt: 0, state: BucketState::Open };
-}
-
-#[derive(Default)]
-pub(crate) struct BucketTable {
-    /// The latest status, applied or not, of each bucket whose deletion was ever attempted.
-    statuses: FxHashMap<BucketId, Sequenced<BucketStatus>>,
-    pub retention: RetentionTable,
-    pub reconciled: Sequenced<ReconciledState>,
-}
-
-impl BucketTable {
-    pub fn load_rows(reader: &dyn RowReader, range: &PositionRange) -> StorageResult<BucketTable> {
-        let [start, end] = [&range.start, &range.end].map(|bound| encode_position_key(BUCKET_FAMILY, bound));
-        let mut table = BucketTable::default();
-        let mut reconciled = ReconciledState::default();
-        visit_rows(reader, &start, &end, |key, value| {
-            if ReconciledState::is_own_row(key) {
-                // A row at another position is that of a failed or lost split.
-                if *key == *ReconciledState::encode_row_key(&range.start) {
-                    reconciled = codec::decode(value)?;
-                }
-            } else if RetentionTable::is_own_row(key) {
-                table.retention.load_row(value)?;
-            } else {
-                // A row that was added for a split that then failed is never updated.
-                let (bucket_id, status): (BucketId, BucketStatus) = codec::decode(value)?;
-                let latest = status.max(table.get_status(bucket_id).value);
-                table.statuses.insert(bucket_id, Sequenced::from_applied(latest));
-            }
-            Ok(true)
-        })?;
-        table.remove_void_statuses(reconciled.catalog.era);
-        table.reconciled.value = reconciled;
-        Ok(table)
-    }
-
-    /// Removes the statuses that controllers before `catalog_era` have set. Their rows remain.
-    pub fn remove_void_statuses(&mut self, catalog_era: u64) {
-        self.statuses.retain(|_, status| status.value.attempt >> ERA_SHIFT >= catalog_era);
-    }
-
-    pub fn get_status(&self, bucket_id: BucketId) -> Sequenced<BucketStatus> {
-        let Sequenced { value: reconciled, sequence } = &self.reconciled;
-        if reconciled.is_dead(bucket_id) {
-            let value = BucketStatus { attempt: 0, state: BucketState::Deleted };
-            return Sequenced { value, sequence: *sequence };
-        }
-        self.get_stored_status(bucket_id)
-    }
-
-    fn get_stored_status(&self, bucket_id: BucketId) -> Sequenced<BucketStatus> {
-        self.statuses.get(&bucket_id).copied().unwrap_or(Sequenced::from_applied(BucketStatus::INITIAL))
-    }
-}
+/// The controller has raised the cluster version, and this node learns of that within a heartbeat.
+const UPGRADE_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 100 };
 
 pub(crate) struct EmptinessCheck {
     reply_id: ReplyId,
@@ -114,36 +46,65 @@ impl ObjectMachine {
             .then_some(Rejection::BucketFenced)
     }
 
-    pub(crate) fn set_bucket_status(&mut self, layout: BucketLayout, status: BucketStatus) {
-        if status.attempt >> ERA_SHIFT >= self.buckets.reconciled.value.catalog.era {
-            self.raise_bucket_status(layout, status);
+    /// Replaces the stale settings of a write. Call before its rows are read, and before it is evaluated.
+    #[inline]
+    pub(crate) fn override_settings(&self, request: &mut KeyRequest) {
+        if let KeyAction::Write(write) = &mut request.action
+            && let Some(descriptor) = self.buckets.find_descriptor(get_bucket_id(&request.position))
+        {
+            write.is_versioned |= descriptor.settings.versioning;
         }
     }
 
-    pub(crate) fn raise_bucket_status(&mut self, layout: BucketLayout, status: BucketStatus) {
-        let bucket_id = layout.bucket_id;
-        let current = self.buckets.get_stored_status(bucket_id).value;
-        if current.state != BucketState::Deleted && status > current {
-            let (sequence, batch) = self.pipeline.open_proposal();
-            let value = codec::encode_stored(&(bucket_id, status));
-            for part in layout.iter_stripe_ranges().filter_map(|stripe| stripe.intersect(&self.range)) {
-                batch.put_row(&encode_position_key(BUCKET_FAMILY, &part.start), &value);
-            }
-            self.buckets.statuses.insert(bucket_id, Sequenced { value: status, sequence });
-            if status.state == BucketState::Deleted {
-                self.schedule_tombstone_purge(layout);
-            }
-            self.seal_full_proposal();
+    /// Call for a signed write with versioning. The catalog signs settings only after every shard has them, so the write
+    /// adds nothing unless recoveries of both have lost the update.
+    pub(crate) fn merge_signed_versioning(&mut self, bucket_id: BucketId, stripes: Stripes) {
+        let reconciled = &self.buckets.reconciled.value;
+        if reconciled.shard_era > 0
+            && reconciled.may_be_reopened(bucket_id)
+            && self
+                .buckets
+                .find_descriptor(bucket_id)
+                .is_none_or(|descriptor| !descriptor.settings.versioning)
+        {
+            let layout = BucketLayout { bucket_id, stripe_count: stripes.count, stripe_depth: stripes.depth };
+            self.merge_descriptor(layout, &BucketSettings { versioning: true, ..Default::default() }.into());
         }
     }
 
-    /// Gives a child that starts at `start` the status of the stripe that the split divides.
-    pub(crate) fn copy_bucket_status(&mut self, start: &Position) {
-        let Some((_, bucket_id, _)) = start.split() else { return };
-        let status = self.buckets.get_stored_status(bucket_id).value;
-        if status != BucketStatus::INITIAL {
-            let key = encode_position_key(BUCKET_FAMILY, start);
-            self.pipeline.open_proposal().1.put_row(&key, &codec::encode_stored(&(bucket_id, status)));
+    pub(crate) fn serve_bucket_command(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        reply_id: ReplyId,
+        layout: BucketLayout,
+        command: BucketCommand,
+    ) {
+        match command {
+            BucketCommand::MergeDescriptor(descriptor) => {
+                if !descriptor.has_only_status()
+                    && !Feature::BucketSettings.is_enabled(context.cluster_version)
+                {
+                    return context.effects.responses.push((reply_id, Err(UPGRADE_REJECTION)));
+                }
+                self.merge_descriptor(layout, &descriptor);
+                self.report_bucket(context, reply_id, layout);
+            }
+            BucketCommand::GetSettings => {
+                let settings =
+                    self.buckets.find_descriptor(layout.bucket_id).map(|stored| stored.settings.clone());
+                let reply = Reply::BucketSettings(Box::new(settings.unwrap_or_default()));
+                let result = self.find_read_rejection(layout.bucket_id).map_or(Ok(reply), Err);
+                context.effects.responses.push((reply_id, result));
+            }
+            BucketCommand::ProbeEmptiness => self.probe_bucket(context, reply_id, layout),
+            BucketCommand::ExtendRetention => {
+                self.advance_clock(context);
+                for stripe in layout.iter_stripe_ranges() {
+                    self.extend_retention(&stripe.start);
+                }
+                self.seal_full_proposal();
+                self.report_bucket(context, reply_id, layout);
+            }
         }
     }
 
@@ -158,7 +119,7 @@ impl ObjectMachine {
         Reply::BucketState { attempt, state, is_empty, version_counter, shard_end }
     }
 
-    /// Answers with the bucket's status once that is applied. Every write that a fence did not reject is
+    /// Answers with the bucket's status once its descriptor is applied. Every write that a fence did not reject is
     /// applied by then, so the emptiness check sees it and the version counter includes it.
     pub(crate) fn report_bucket(
         &mut self,
@@ -166,8 +127,9 @@ impl ObjectMachine {
         reply_id: ReplyId,
         layout: BucketLayout,
     ) {
-        let Sequenced { value: status, sequence } = self.buckets.get_status(layout.bucket_id);
-        if let Some(waiters) = self.pipeline.find_waiters(sequence) {
+        let status = self.buckets.get_status(layout.bucket_id).value;
+        if let Some(waiters) = self.pipeline.find_waiters(self.buckets.get_change_sequence(layout.bucket_id))
+        {
             waiters.push(Waiter::BucketReport(reply_id, layout));
         } else if status.state == BucketState::Open {
             context.effects.responses.push((reply_id, Ok(self.build_bucket_reply(layout, status, false))));
@@ -181,17 +143,12 @@ impl ObjectMachine {
     }
 
     /// Checks the applied rows without a fence, so only a row that it finds proves anything.
-    pub(crate) fn probe_bucket(
-        &self,
-        context: &mut MachineContext<'_>,
-        reply_id: ReplyId,
-        layout: BucketLayout,
-    ) {
+    fn probe_bucket(&self, context: &mut MachineContext<'_>, reply_id: ReplyId, layout: BucketLayout) {
         let range = self.range.clone();
         let job = self.memory.build_reply_job(reply_id, move |reader| {
             let (state, is_empty) = (BucketState::Fenced, is_bucket_empty(reader, layout, &range)?);
             Ok(Reply::BucketState {
-                attempt: PROBE_ATTEMPT,
+                attempt: 0,
                 state,
                 is_empty,
                 version_counter: 0,
@@ -210,23 +167,6 @@ impl ObjectMachine {
             self.report_bucket(context, check.reply_id, check.layout);
         }
     }
-}
-
-/// Adds to `builder` the rows that a leader writes before a split at `child_start`, for a recovery that repeats the split.
-pub fn copy_stripe_rows(
-    reader: &dyn RowReader,
-    parent_start: &Position,
-    child_start: &Position,
-    builder: &mut WriteBatchBuilder,
-) -> StorageResult<()> {
-    let Some((slot, bucket_id, _)) = child_start.split() else { return Ok(()) };
-    let part_start = Position::new(slot, bucket_id, &[]).max(parent_start.clone());
-    for suffix in [&[][..], &[tombstone_retention::ROW_KEY_SUFFIX]] {
-        let [source_key, target_key] = [&part_start, child_start]
-            .map(|start| [&encode_position_key(BUCKET_FAMILY, start), suffix].concat());
-        reader.get(&source_key)?.inspect(|value| builder.put_row(&target_key, value));
-    }
-    Ok(())
 }
 
 /// Old versions, delete markers and open uploads count. Garbage does not: it outlives the bucket.

@@ -29,7 +29,7 @@ pub(crate) struct Removals {
 }
 
 impl Removals {
-    /// `is_absent` is true for a key without a record in an unversioned bucket.
+    /// `is_absent` is true for a key without any version. Its bucket may have had no versioning when it was deleted.
     pub fn read_rows(
         reader: &dyn RowReader,
         position: &Position,

@@ -21,7 +21,9 @@
 //! | `memory` | The budgets for large results and large replaced rows |
 //! | `outcome_filter`, `empty_ranges`, `directory_cache` | Avoidable lookups and scans |
 
+mod bucket_table;
 mod buckets;
+mod descriptor_exchange;
 mod digest;
 mod directory_cache;
 mod empty_ranges;
@@ -55,7 +57,7 @@ mod version_reads;
 mod versions;
 mod write;
 
-pub use buckets::copy_stripe_rows;
+pub use bucket_table::copy_stripe_rows;
 pub use machine::{ObjectMachine, ObjectSettings};
 pub use machine_state::{build_state_without_rows, skip_lost_values};
 pub use memory::RequestMemory;

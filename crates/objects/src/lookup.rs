@@ -196,8 +196,10 @@ impl ObjectMachine {
     pub(crate) fn handle_lookup(
         &mut self,
         context: &mut MachineContext<'_>,
-        lookup: Lookup,
+        mut lookup: Lookup,
     ) -> StorageResult<()> {
+        // The rows stay complete: a key has no history before its first versioned write, and this lookup blocks that.
+        self.override_settings(&mut lookup.request);
         self.finish_lookup(context, &lookup)?;
         self.unblock_key(context, &lookup.request.position)
     }
@@ -245,8 +247,9 @@ impl ObjectMachine {
     fn start_lookup(
         &mut self,
         context: &mut MachineContext<'_>,
-        request: KeyRequest,
+        mut request: KeyRequest,
     ) -> StorageResult<Option<Position>> {
+        self.override_settings(&mut request);
         let mut lookup = self.copy_in_flight_rows(request);
         let needs_related_rows = lookup.request.find_related_write().is_some();
         if !needs_related_rows && lookup.read_rows(|key| context.engine.get_cached(key))? {

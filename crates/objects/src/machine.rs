@@ -8,8 +8,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{
-    BucketState, KeyQuery, PROBE_ATTEMPT, Position, PositionRange, RecoveryEpoch, Rejection, Reply, ScanKind,
-    ScanRequest, ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, WriteRequest,
+    BucketCommand, KeyQuery, Position, PositionRange, RecoveryEpoch, Rejection, Reply, ScanKind, ScanRequest,
+    ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, WriteRequest,
 };
 use zonemeta_replication::{
     MachineContext, MachineEffects, Proposal, ReadOutput, ReplyId, RequestRead, RequestReadFunction,
@@ -17,7 +17,8 @@ use zonemeta_replication::{
 };
 use zonemeta_storage::{CachedRead, RowReader, StorageResult};
 
-use crate::buckets::{BucketStatus, BucketTable, EmptinessCheck};
+use crate::bucket_table::BucketTable;
+use crate::buckets::EmptinessCheck;
 use crate::directory_cache::DirectoryCache;
 use crate::empty_ranges::{EmptyRanges, WatchId};
 use crate::garbage::GarbageScan;
@@ -285,6 +286,9 @@ impl ObjectMachine {
                         version_base,
                         is_versioned,
                     );
+                if is_signed && is_versioned {
+                    self.merge_signed_versioning(get_bucket_id(&position), signature.stripes);
+                }
                 let action = KeyAction::Write(KeyWrite {
                     condition,
                     mutation,
@@ -305,26 +309,15 @@ impl ObjectMachine {
                 let action = KeyAction::AcknowledgeGarbage;
                 self.handle_key_request(context, KeyRequest { reply_id, position, uuid, action })?;
             }
-            ShardRequest::SetBucketState {
+            ShardRequest::Bucket(request) => {
+                self.serve_bucket_command(context, reply_id, request.layout, request.command)
+            }
+            ShardRequest::SetBucketState { layout, attempt, state, .. } => self.serve_bucket_command(
+                context,
+                reply_id,
                 layout,
-                attempt: PROBE_ATTEMPT,
-                state: BucketState::Fenced,
-                ..
-            } => self.probe_bucket(context, reply_id, layout),
-            ShardRequest::SetBucketState {
-                layout, attempt: PROBE_ATTEMPT, state: BucketState::Open, ..
-            } => {
-                self.advance_clock(context);
-                for stripe in layout.iter_stripe_ranges() {
-                    self.extend_retention(&stripe.start);
-                }
-                self.seal_full_proposal();
-                self.report_bucket(context, reply_id, layout);
-            }
-            ShardRequest::SetBucketState { layout, attempt, state, .. } => {
-                self.set_bucket_status(layout, BucketStatus { attempt, state });
-                self.report_bucket(context, reply_id, layout);
-            }
+                BucketCommand::from_state_change(attempt, state),
+            ),
             ShardRequest::Control(_) | ShardRequest::StartVerification | ShardRequest::Reconfigure(_) => {
                 unreachable!("validation rejects {request:?}")
             }
@@ -440,7 +433,7 @@ impl StateMachine for ObjectMachine {
                 Waiter::Response(reply_id, result) => context.effects.responses.push((reply_id, result)),
                 Waiter::BucketReport(reply_id, layout) => self.report_bucket(context, reply_id, layout),
                 Waiter::Lookup(lookup) => lookup.start_job(context, self.memory.clone()),
-                Waiter::ReconciliationReport => self.report_reconciliation(context),
+                Waiter::Operation(operation) => context.effects.operations.push(*operation),
                 Waiter::EpochReport(epoch) => self.report_epoch(context, epoch),
                 Waiter::Memory(reservation) => drop(reservation),
             }
@@ -454,7 +447,7 @@ impl StateMachine for ObjectMachine {
     fn prepare_split(&mut self, context: &mut MachineContext<'_>, start: &Position) -> bool {
         let is_loaded = self.start_loading(context);
         if is_loaded {
-            self.copy_bucket_status(start);
+            self.copy_descriptor(start);
             self.write_reconciled_state(start);
             self.write_retention_row(start);
         }
@@ -467,8 +460,10 @@ impl StateMachine for ObjectMachine {
         let unreplicated_ms = self.clock.time.now_ms - self.pipeline.get_applied_time().now_ms;
         self.advance_sweep(context);
         self.directories.handle_tick();
-        if self.needs_reconciliation(context) && self.start_loading(context) {
-            self.report_reconciliation(context);
+        if (self.needs_reconciliation(context) || self.buckets.may_differ_from_catalog)
+            && self.start_loading(context)
+        {
+            self.report_reconciliation(context, None);
         }
         if is_idle && unreplicated_ms >= IDLE_PROPOSAL_INTERVAL_MS {
             self.pipeline.open_proposal();

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use zonemeta_protocol::{BucketLayout, Rejection, Reply};
+use zonemeta_protocol::{BucketLayout, Operation, Rejection, Reply};
 use zonemeta_replication::{MachineEffects, Proposal, ReplyId};
 use zonemeta_storage::WriteBatchBuilder;
 
@@ -43,7 +43,7 @@ impl<T> Sequenced<T> {
 pub(crate) enum Waiter {
     Response(ReplyId, Result<Reply, Rejection>),
     BucketReport(ReplyId, BucketLayout),
-    ReconciliationReport,
+    Operation(Box<Operation>),
     EpochReport(zonemeta_protocol::RecoveryEpoch),
     /// Its read job starts once the earlier writes of its key are applied.
     Lookup(Box<Lookup>),

@@ -3,12 +3,11 @@
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::MAX_IMPORTED_COUNTER;
 use zonemeta_protocol::{
-    BucketId, CatalogSummary, ControlRequest, Position, Reconciliation, Reply, STRIPE_PREFIX_BYTES, codec,
-    compute_version_offset,
+    BucketId, CatalogSummary, ControlRequest, DescriptorReport, Position, Reconciliation, Reply,
+    STRIPE_PREFIX_BYTES, codec, compute_version_offset,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 
-use crate::buckets::BucketStatus;
 use crate::machine::ObjectMachine;
 use crate::machine_state::MAX_LOST_VERSION_COUNT;
 use crate::pipeline::{Sequenced, Waiter};
@@ -92,12 +91,22 @@ impl ObjectMachine {
         &mut self,
         context: &mut MachineContext<'_>,
         reply_id: ReplyId,
-        Reconciliation { shard_era, catalog, epoch, deletions, .. }: Reconciliation,
+        mut request: Reconciliation,
     ) {
+        context.effects.responses.push((reply_id, Ok(Reply::Done)));
+        let page = request.take_page();
+        let Reconciliation { shard_era, catalog, epoch, .. } = request;
         let previous = &self.buckets.reconciled.value;
-        if shard_era == self.descriptor.get_era()
-            && (catalog.era, shard_era) > (previous.catalog.era, previous.shard_era)
-        {
+        let order = (catalog.era, shard_era).cmp(&(previous.catalog.era, previous.shard_era));
+        if shard_era != self.descriptor.get_era() || order.is_lt() {
+            return self.report_reconciliation(context, None);
+        } else if order.is_gt() {
+            self.reconcile_retention(&catalog);
+        }
+        let report = (catalog.era, self.merge_page(&catalog, &page));
+        // Those changes can take several proposals, so the row that ends the reconciliation follows them.
+        if order.is_gt() && page.next_id.is_none() {
+            let previous = &self.buckets.reconciled.value;
             let age_offset = previous.age_offset.max(self.compute_age_offset(context));
             let imported_count = if previous.shard_era > 0 {
                 previous.imported_count
@@ -106,12 +115,6 @@ impl ObjectMachine {
                 counter.min(MAX_IMPORTED_COUNTER).saturating_sub(MAX_SKIPPED_COUNTER)
             };
             self.enter_recovery_epoch(shard_era.max(catalog.era), epoch);
-            // These changes can take several proposals, so the row that ends the reconciliation follows them.
-            self.reconcile_retention(&catalog);
-            self.buckets.remove_void_statuses(catalog.era);
-            for (layout, attempt, state) in deletions {
-                self.raise_bucket_status(layout, BucketStatus { attempt, state });
-            }
             let sequence = self.pipeline.open_proposal().0;
             self.buckets.reconciled = Sequenced {
                 value: ReconciledState { shard_era, catalog, age_offset, imported_count },
@@ -120,8 +123,7 @@ impl ObjectMachine {
             self.write_reconciled_state(&self.range.start.clone());
             self.seal_full_proposal();
         }
-        context.effects.responses.push((reply_id, Ok(Reply::Done)));
-        self.report_reconciliation(context);
+        self.report_reconciliation(context, Some(report));
     }
 
     fn compute_age_offset(&self, context: &MachineContext<'_>) -> u64 {
@@ -141,16 +143,21 @@ impl ObjectMachine {
         }
     }
 
-    /// Reports the state to the controller once it is applied.
-    pub(crate) fn report_reconciliation(&mut self, context: &mut MachineContext<'_>) {
-        let Sequenced { value: state, sequence } = &self.buckets.reconciled;
-        if let Some(waiters) = self.pipeline.find_waiters(*sequence) {
-            return waiters.push(Waiter::ReconciliationReport);
-        }
+    /// Sends the `result` of a page and its catalog era once that is applied. `None` asks for the first page.
+    pub(crate) fn report_reconciliation(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        result: Option<(u64, DescriptorReport)>,
+    ) {
+        let (descriptor, (catalog_era, report)) = (Box::new(self.descriptor.clone()), result.unzip());
         let request = ControlRequest::ReportReconciliation {
-            descriptor: Box::new(self.descriptor.clone()),
-            catalog_era: (state.shard_era == self.descriptor.get_era()).then_some(state.catalog.era),
+            descriptor,
+            catalog_era,
+            report: report.unwrap_or_default(),
         };
-        context.effects.operations.push(request.into());
+        match self.pipeline.find_waiters(self.pipeline.get_last_sequence()) {
+            Some(waiters) => waiters.push(Waiter::Operation(Box::new(request.into()))),
+            None => context.effects.operations.push(request.into()),
+        }
     }
 }

@@ -70,7 +70,7 @@ impl RelatedRows {
         if let Mutation::Import(import) = &write.mutation
             && !import.restore_deleted
         {
-            let is_absent = !has_record && !write.is_versioned;
+            let is_absent = !has_record && related.newest_versions.is_empty();
             related.removals = Removals::read_rows(reader, position, &import.record, is_absent)?;
         }
         Ok(related)

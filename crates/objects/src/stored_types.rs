@@ -1,8 +1,7 @@
 //! The types in an object shard's rows and machine state.
 
-use zonemeta_protocol::{BucketState, WriteFailure, WriteOutcome, declare_stored_types};
+use zonemeta_protocol::{WriteFailure, WriteOutcome, declare_stored_types};
 
-use crate::buckets::BucketStatus;
 use crate::machine_state::{MachineState, StateExtension};
 use crate::reconciliation::ReconciledState;
 use crate::record_row::{StoredDigest, Trailer};
@@ -14,7 +13,6 @@ use crate::tombstones::ImportTombstone;
 declare_stored_types!(
     "rows",
     [
-        BucketStatus,
         CollectedBounds,
         Garbage,
         MachineState,
@@ -27,7 +25,7 @@ declare_stored_types!(
         UploadRow,
         WallTracking
     ],
-    nested_enums = [BucketState, StoredDigest, WriteFailure, WriteOutcome]
+    nested_enums = [StoredDigest, WriteFailure, WriteOutcome]
 );
 
 #[cfg(test)]

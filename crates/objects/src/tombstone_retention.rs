@@ -96,6 +96,10 @@ impl RetentionTable {
         self.0.get(&get_stripe_prefix(position)).copied().unwrap_or_default()
     }
 
+    pub fn has_state(&self, position: &Position) -> bool {
+        self.0.contains_key(&get_stripe_prefix(position))
+    }
+
     fn iter_states(&self, layout: BucketLayout) -> impl Iterator<Item = &StripeState> {
         layout.iter_stripe_ranges().filter_map(|stripe| self.0.get(&get_stripe_prefix(&stripe.start)))
     }
@@ -176,13 +180,6 @@ impl ObjectMachine {
     pub(crate) fn discard_tombstones(&mut self, position: &Position) {
         let state = StripeState { is_discarded: true, ..self.buckets.retention.get_state(position) };
         self.set_stripe_state(position, state);
-    }
-
-    /// Starts a pass of the sweep if a deleted bucket may have tombstones, which would keep it in the catalog.
-    pub(crate) fn schedule_tombstone_purge(&mut self, layout: BucketLayout) {
-        if self.buckets.retention.iter_states(layout).next().is_some() {
-            self.sweep.record_row(0);
-        }
     }
 
     /// Call before a reconciliation with `catalog` deletes or reopens buckets.

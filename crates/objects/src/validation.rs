@@ -48,9 +48,13 @@ fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
         ShardRequest::SetBucketState { layout, .. } => {
             return validate_range("stripe_count", layout.stripe_count, 1, MAX_STRIPE_COUNT);
         }
+        ShardRequest::Bucket(request) => {
+            return validate_range("stripe_count", request.layout.stripe_count, 1, MAX_STRIPE_COUNT);
+        }
         ShardRequest::Reconcile(request) => {
             validate_range("catalog.era", request.catalog.era, 0, u16::MAX.into())?;
-            let mut stripe_counts = request.deletions.iter().map(|(layout, ..)| layout.stripe_count);
+            let mut stripe_counts = (request.deletions.iter().map(|(layout, ..)| layout.stripe_count))
+                .chain(request.page.descriptors.iter().map(|(layout, _)| layout.stripe_count));
             return stripe_counts
                 .try_for_each(|count| validate_range("stripe_count", count, 1, MAX_STRIPE_COUNT));
         }

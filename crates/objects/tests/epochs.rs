@@ -39,7 +39,7 @@ fn recover_groups(shard: &mut Shard, [shard_era, era]: [u64; 2], epoch: Option<R
     let current_ids = BucketIdSet::from_iter([LAYOUT.bucket_id]);
     let catalog = CatalogSummary { era, last_bucket_id: BucketId(100), current_ids, ..Default::default() };
     let request =
-        Reconciliation { position: Position::from_slot(0), shard_era, catalog, epoch, deletions: Vec::new() };
+        Reconciliation { position: Position::from_slot(0), shard_era, catalog, epoch, ..Default::default() };
     assert_eq!(shard.execute_request(ShardRequest::Reconcile(Box::new(request))), Ok(Reply::Done));
     shard.change_leader();
 }

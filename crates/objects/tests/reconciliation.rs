@@ -10,13 +10,7 @@ use zonemeta_storage::{Engine, WriteBatchBuilder};
 /// `LAYOUT` is in neither set of the catalog.
 fn build_reconciliation(shard_era: u64, catalog_era: u64) -> Reconciliation {
     let catalog = CatalogSummary { era: catalog_era, last_bucket_id: BucketId(100), ..Default::default() };
-    Reconciliation {
-        position: Position::from_slot(0),
-        shard_era,
-        catalog,
-        deletions: Vec::new(),
-        epoch: None,
-    }
+    Reconciliation { position: Position::from_slot(0), shard_era, catalog, ..Default::default() }
 }
 
 fn build_reconciliation_with_bucket(shard_era: u64, catalog_era: u64) -> Reconciliation {
@@ -40,8 +34,12 @@ fn try_put(shard: &mut Shard) -> Answer {
 }
 
 fn build_report(shard: &Shard, catalog_era: Option<u64>) -> Operation {
-    ControlRequest::ReportReconciliation { descriptor: Box::new(shard.descriptor.clone()), catalog_era }
-        .into()
+    ControlRequest::ReportReconciliation {
+        descriptor: Box::new(shard.descriptor.clone()),
+        catalog_era,
+        report: Default::default(),
+    }
+    .into()
 }
 
 #[test]

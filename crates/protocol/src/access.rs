@@ -67,7 +67,12 @@ impl ShardRequest {
         match self {
             ShardRequest::Get { .. } | ShardRequest::Scan(_) | ShardRequest::Query { .. } => Access::Read,
             ShardRequest::GetOutcome { .. } | ShardRequest::AcknowledgeGarbage { .. } => Access::Write,
-            ShardRequest::SetBucketState { .. } | ShardRequest::StartVerification => Access::Administer,
+            ShardRequest::Bucket(request) if request.command == crate::BucketCommand::GetSettings => {
+                Access::Read
+            }
+            ShardRequest::Bucket(_)
+            | ShardRequest::SetBucketState { .. }
+            | ShardRequest::StartVerification => Access::Administer,
             // The controller allocates the IDs of children, and expects to be the only source of changes.
             ShardRequest::Reconfigure(_) | ShardRequest::Reconcile(_) | ShardRequest::EnterEpoch { .. } => {
                 Access::Coordinate
@@ -98,6 +103,8 @@ impl ControlRequest {
             | ControlRequest::ReportDamage { .. }
             | ControlRequest::ReportCatalogLimit { .. } => Access::Coordinate,
             ControlRequest::CreateBucket { .. }
+            | ControlRequest::BeginBucketUpdate { .. }
+            | ControlRequest::FinishBucketUpdate { .. }
             | ControlRequest::BeginDeletion { .. }
             | ControlRequest::DecideDeletion { .. }
             | ControlRequest::FinishDeletion { .. }

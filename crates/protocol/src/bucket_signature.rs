@@ -1,7 +1,7 @@
 //! Proves to a shard that the bucket properties in a write come from the catalog.
 //!
-//! The properties never change for a bucket ID, so a signature never expires, and a shard needs neither the
-//! controller nor a copy of the catalog to check it.
+//! A signature never expires, so a shard needs neither the controller nor a copy of the catalog to check it. Only
+//! `is_versioned` can change for a bucket ID, and the shard's [`crate::BucketDescriptor`] overrides a stale value.
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;

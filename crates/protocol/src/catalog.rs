@@ -12,20 +12,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketId, BucketLayout, BucketSignature, PlacementRequest, PlacementResponse, RequestFences, Timestamp,
-    UsedTimes, Uuid,
+    BucketId, BucketLayout, BucketSettings, BucketSignature, BucketState, BucketStatus, BucketUpdate,
+    DescriptorReport, PlacementRequest, PlacementResponse, RequestFences, Timestamp, UpdateState, UsedTimes,
+    Uuid, codec,
 };
-
-/// What a shard knows about a bucket. A bucket without a recorded state is open.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum BucketState {
-    /// Writes are rejected, reads are served.
-    Fenced,
-    /// Overrides `Fenced` of the same attempt, so that a delayed fence has no effect.
-    Open,
-    /// Permanent, unless a recovery of the controller loses the deletion. Only recorded outcomes are served.
-    Deleted,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeletionPhase {
@@ -34,7 +24,7 @@ pub enum DeletionPhase {
     Aborting,
 }
 
-/// The properties of a bucket that are fixed at its creation, besides its stripe count.
+/// The properties of a new bucket, besides its stripe count. Only `versioning` can change later.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketOptions {
     /// Whether puts and deletes keep the previous versions of a key.
@@ -62,6 +52,7 @@ pub struct BucketInfo {
     pub version_base: u64,
     /// Once its deletion is committing, no version of the bucket exceeds `version_base` by more than this; 0 before.
     pub max_version_counter: u64,
+    /// The published [`BucketSettings::versioning`].
     pub is_versioned: bool,
 }
 
@@ -80,13 +71,14 @@ impl BucketInfo {
         }
     }
 
-    /// Returns the state that the latest deletion attempt sets in the shards of a current bucket.
-    pub fn get_shard_state(&self) -> BucketState {
-        match self.deletion_phase {
+    /// Returns the status that the latest deletion attempt sets in the shards of a current bucket.
+    pub fn get_status(&self) -> BucketStatus {
+        let state = match self.deletion_phase {
             Some(DeletionPhase::Fencing) => BucketState::Fenced,
             Some(DeletionPhase::Committing) => BucketState::Deleted,
             Some(DeletionPhase::Aborting) | None => BucketState::Open,
-        }
+        };
+        BucketStatus { attempt: self.deletion_attempt, state }
     }
 
     /// Requires that the bucket is deleted.
@@ -114,9 +106,18 @@ pub struct CatalogEntry {
     pub fences: RequestFences,
     /// Of `current`.
     pub signature: BucketSignature,
+    /// Of `current`. A node's stored copy of the catalog lacks it.
+    #[serde(default, with = "codec::tagged_only")]
+    pub updates: UpdateState,
 }
 
 impl CatalogEntry {
+    /// Returns the settings that every shard of `current` follows, unless it follows later ones.
+    pub fn get_settings(&self) -> BucketSettings {
+        let versioning = self.current.as_ref().is_some_and(|bucket| bucket.is_versioned);
+        BucketSettings { versioning, ..self.updates.published.clone() }
+    }
+
     /// Returns the era of the controller that last changed the entry.
     pub fn get_era(&self) -> u64 {
         self.version / crate::CONTROLLER_COUNTS_PER_ERA
@@ -182,9 +183,14 @@ pub enum ControlRequest {
     /// Returns `Entry`. If that has `entry_version` and no current bucket, every later bucket of the name has
     /// `uuid` among its fences.
     FenceRequest { name: String, entry_version: u64, uuid: Uuid },
-    /// Returns `Done`. `catalog_era` is that of the shard's committed [`crate::Reconciliation`], or `None` if
-    /// it has had none since its recovery.
-    ReportReconciliation { descriptor: Box<crate::ShardDescriptor>, catalog_era: Option<u64> },
+    /// Returns `Done`. `catalog_era` is that of the shard's committed [`crate::Reconciliation`], or `None` to
+    /// ask for one.
+    ReportReconciliation {
+        descriptor: Box<crate::ShardDescriptor>,
+        catalog_era: Option<u64>,
+        #[serde(default, with = "codec::tagged_only")]
+        report: DescriptorReport,
+    },
     /// Returns `Done`. The node's voters of `shard_ids` have damaged rows that another voter may have. A worker repeats
     /// it every second until they are repaired.
     ReportDamage { node_id: crate::NodeId, shard_ids: Vec<crate::ShardId> },
@@ -195,6 +201,11 @@ pub enum ControlRequest {
     Retired,
     /// Returns `Epoch`.
     Epoch(crate::EpochRequest),
+    /// Returns `Entry`. Has no effect unless `last_generation` is that of the latest update of `bucket_id` and that is
+    /// finished, so a delayed duplicate undoes no later update.
+    BeginBucketUpdate { name: String, bucket_id: BucketId, last_generation: u64, update: BucketUpdate },
+    /// Returns `Entry`. Has no effect unless `settings` are pending for `bucket_id`.
+    FinishBucketUpdate { name: String, bucket_id: BucketId, settings: BucketSettings },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,9 +5,13 @@
 
 mod access;
 mod administration;
+mod bucket_compatibility;
+mod bucket_descriptor;
+mod bucket_settings;
 mod bucket_signature;
 mod catalog;
 pub mod codec;
+mod descriptor_pages;
 mod disk_fullness;
 mod error;
 mod forwarding;
@@ -42,8 +46,12 @@ mod write_pacer;
 
 pub use access::Access;
 pub use administration::*;
+pub use bucket_compatibility::PROBE_ATTEMPT;
+pub use bucket_descriptor::*;
+pub use bucket_settings::*;
 pub use bucket_signature::*;
 pub use catalog::*;
+pub use descriptor_pages::*;
 pub use disk_fullness::*;
 pub use error::*;
 pub use forwarding::EncodedOperation;

@@ -160,6 +160,15 @@ impl BucketLayout {
         Position(bytes.into())
     }
 
+    /// Returns the slot of each stripe that intersects `range`, without allocating.
+    pub fn iter_slots_in(self, range: &PositionRange) -> impl Iterator<Item = u16> {
+        (0..self.stripe_count).map(move |stripe_index| self.get_slot(stripe_index)).filter(move |slot| {
+            let ([s0, s1], [b0, b1, b2, b3]) = (slot.to_be_bytes(), self.bucket_id.0.to_be_bytes());
+            let stripe_end = [s0, s1, b0, b1, b2, b3, 0xFF];
+            range.start.0[..] < stripe_end[..] && stripe_end[..STRIPE_PREFIX_BYTES] < range.end.0[..]
+        })
+    }
+
     /// Returns the range of each stripe, in stripe order.
     pub fn iter_stripe_ranges(self) -> impl Iterator<Item = PositionRange> {
         (0..self.stripe_count).map(move |stripe_index| {

@@ -1,6 +1,6 @@
 //! Makes the object shards agree with the catalog after the recovery of either from a lost quorum.
 //!
-//! The catalog decides. An object shard that is recovered, or whose leader knows of the controller's recovery, serves
+//! The catalog decides which buckets exist. An object shard that is recovered, or whose leader knows of the controller's recovery, serves
 //! nothing until these steps have ended for it. A recovered controller creates and deletes no bucket until they have
 //! for every shard:
 //!
@@ -28,15 +28,18 @@ pub struct CatalogSummary {
     pub deleted_ids: BucketIdSet,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reconciliation {
     /// Selects the shard. The request covers its whole range.
     pub position: Position,
     /// The shard's era in the controller's committed map. A shard of another era ignores the request.
     pub shard_era: u64,
     pub catalog: CatalogSummary,
-    /// The latest attempt and its state, for each current bucket whose deletion was attempted in `catalog.era`.
+    /// The form of `page` that 0.3.0 knows.
     pub deletions: Vec<(BucketLayout, u64, BucketState)>,
+    /// Read it with [`Reconciliation::take_page`].
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub page: crate::DescriptorPage,
     /// The controller's. It exceeds that of the recovery if only the controller knew of higher versions.
     #[serde(default, with = "crate::codec::tagged_only")]
     pub epoch: Option<crate::RecoveryEpoch>,
@@ -44,7 +47,7 @@ pub struct Reconciliation {
 
 impl Reconciliation {
     pub fn measure_encoded_bytes(&self) -> usize {
-        crate::codec::encode(self).len()
+        crate::codec::encode_message(self).len()
     }
 }
 

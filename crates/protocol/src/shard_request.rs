@@ -11,10 +11,6 @@ use crate::{
     estimate_location_bytes,
 };
 
-/// No deletion has this attempt. A request to fence it changes nothing, and only checks whether the bucket is empty.
-/// A request to open it extends the retention of the bucket's tombstones, as an import does. 0.2.0 ignores both.
-pub const PROBE_ATTEMPT: u64 = 0;
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteRequest {
     pub position: Position,
@@ -117,8 +113,7 @@ pub enum ShardRequest {
         position: Position,
         uuid: Uuid,
     },
-    /// Returns `BucketState`. The shard keeps the highest `(attempt, state)`; `Deleted` is never replaced.
-    /// `position` selects the shard, and the request covers its whole range.
+    /// The form of `Bucket` that 0.3.0 knows.
     SetBucketState {
         position: Position,
         layout: BucketLayout,
@@ -133,6 +128,7 @@ pub enum ShardRequest {
     Reconfigure(Reconfiguration),
     /// Returns `Done`. Since version 6.
     Reconcile(Box<crate::Reconciliation>),
+    Bucket(Box<crate::BucketRequest>),
     /// Returns `Done`, and sends [`crate::EpochRequest::Report`] once it has committed. `position` selects the shard.
     EnterEpoch {
         position: Position,
@@ -153,6 +149,7 @@ impl ShardRequest {
             | ShardRequest::AcknowledgeGarbage { position, .. }
             | ShardRequest::SetBucketState { position, .. } => Some(position),
             ShardRequest::Scan(scan) => Some(&scan.range.start),
+            ShardRequest::Bucket(request) => Some(&request.position),
             ShardRequest::Reconcile(reconciliation) => Some(&reconciliation.position),
             ShardRequest::Control(_) | ShardRequest::StartVerification | ShardRequest::Reconfigure(_) => None,
         }

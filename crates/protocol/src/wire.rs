@@ -192,6 +192,7 @@ pub enum Reply {
     /// Changes when the receiver hears from the requested node, or restarts.
     OutageId(u64),
     ClusterVersion(u32),
+    BucketSettings(Box<crate::BucketSettings>),
 }
 
 /// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not

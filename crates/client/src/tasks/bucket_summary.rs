@@ -1,13 +1,14 @@
 //! Reads a bucket's settings from the controller, or while that is unavailable from a copy of the catalog.
 //!
-//! The settings of a bucket ID never change, and its name is free only after all of its shards have deleted it. A copy
-//! is therefore current if any of those shards still serves the ID.
+//! Settings are published only after all shards of the bucket have them, and its name is free only after all have deleted
+//! it. A copy is therefore current if any of those shards still serves the ID, and has no other settings.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use zonemeta_protocol::{
-    CatalogEntry, ControlRequest, ErrorCode, Output, Position, Reply, RequestBody, ShardRequest,
+    BucketCommand, BucketRequest, BucketSettings, CatalogEntry, ControlRequest, ErrorCode, Output, Position,
+    Reply, RequestBody, ShardRequest,
 };
 
 use super::catalog::summarize_bucket;
@@ -32,11 +33,13 @@ pub(crate) struct BucketSummaryTask {
     name: String,
     /// The client's and a node's. Either may be the newer.
     entries: Vec<Arc<CatalogEntry>>,
+    /// Whether a node runs 0.3.0. Then no settings have changed, and a get confirms the bucket.
+    has_previous_release: bool,
 }
 
 impl BucketSummaryTask {
     pub fn new(name: String) -> BucketSummaryTask {
-        BucketSummaryTask { name, entries: Vec::new() }
+        BucketSummaryTask { name, entries: Vec::new(), has_previous_release: false }
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
@@ -64,8 +67,21 @@ impl BucketSummaryTask {
                 self.confirm_entry(context, entry.into());
                 return Ok(None);
             }
-            (STRIPE_TAG.., Ok(_)) => {
+            (STRIPE_TAG.., Err(failure)) if !self.has_previous_release => {
+                if failure.into_error().code == ErrorCode::InvalidArgument {
+                    self.has_previous_release = true;
+                    (0..self.entries.len()).for_each(|index| self.read_stripes(context, index));
+                }
+                return Ok(None);
+            }
+            (STRIPE_TAG.., Ok(reply)) => {
                 let entry = &self.entries[(tag - STRIPE_TAG) as usize];
+                if let Reply::BucketSettings(settings) = reply
+                    && *settings != BucketSettings::default()
+                    && !settings.has_same_values(&entry.get_settings())
+                {
+                    return Ok(None);
+                }
                 context.buckets.store_entry(entry);
                 CatalogEntry::clone(entry)
             }
@@ -75,14 +91,24 @@ impl BucketSummaryTask {
     }
 
     fn confirm_entry(&mut self, context: &mut Context, entry: Arc<CatalogEntry>) {
-        let Some(bucket) = entry.current.as_ref().filter(|_| !self.entries.contains(&entry)) else { return };
-        let step = usize::from(bucket.layout.stripe_count).div_ceil(MAX_STRIPE_READ_COUNT);
-        for range in bucket.layout.iter_stripe_ranges().step_by(step) {
-            let (slot, bucket_id, _) =
-                range.start.split().expect("a stripe starts with a slot and a bucket ID");
-            let request = ShardRequest::Get { position: Position::new(slot, bucket_id, b"key") };
-            context.start_call(STRIPE_TAG + self.entries.len() as u32, CallRequest::Positioned(request));
+        if !self.entries.contains(&entry) {
+            self.entries.push(entry);
+            self.read_stripes(context, self.entries.len() - 1);
         }
-        self.entries.push(entry);
+    }
+
+    fn read_stripes(&self, context: &mut Context, entry_index: usize) {
+        let Some(layout) = self.entries[entry_index].current.as_ref().map(|bucket| bucket.layout) else {
+            return;
+        };
+        let step = usize::from(layout.stripe_count).div_ceil(MAX_STRIPE_READ_COUNT);
+        for stripe_index in (0..layout.stripe_count).step_by(step) {
+            let position = Position::new(layout.get_slot(stripe_index), layout.bucket_id, b"key");
+            let request = match self.has_previous_release {
+                true => ShardRequest::Get { position },
+                false => BucketRequest { position, layout, command: BucketCommand::GetSettings }.into(),
+            };
+            context.start_call(STRIPE_TAG + entry_index as u32, CallRequest::Positioned(request));
+        }
     }
 }

@@ -1,7 +1,9 @@
 //! One state machine per kind of operation. A task starts calls and catalog lookups, and consumes their
 //! results until it has an output.
 
+mod broadcast;
 mod bucket_summary;
+mod bucket_update;
 mod call;
 mod catalog;
 pub(crate) mod context;

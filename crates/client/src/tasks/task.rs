@@ -8,6 +8,7 @@ use zonemeta_protocol::{
 };
 
 use super::bucket_summary::BucketSummaryTask;
+use super::bucket_update::BucketUpdateTask;
 use super::call::CallTask;
 use super::catalog::CatalogTask;
 use super::context::Context;
@@ -37,6 +38,7 @@ pub(crate) enum Task {
     Locate(LocateTask),
     Ping(PingTask),
     BucketSummary(BucketSummaryTask),
+    BucketUpdate(Box<BucketUpdateTask>),
     Call(CallTask),
     Catalog(CatalogTask),
     Deletion(DeletionTask),
@@ -130,6 +132,9 @@ impl Task {
                 Task::Purge(Box::new(PurgeTask::new(bucket, *deleted)))
             }
             Operation::GetBucket { bucket } => Task::BucketSummary(BucketSummaryTask::new(bucket)),
+            Operation::UpdateBucket { bucket, update } => {
+                Task::BucketUpdate(Box::new(BucketUpdateTask::new(bucket, update)))
+            }
             Operation::CreateBucket { bucket, stripe_count, options } => {
                 let creation_token = core_context.random.random();
                 Task::Catalog(CatalogTask::CreateBucket { bucket, stripe_count, creation_token, options })
@@ -168,6 +173,7 @@ impl Task {
             Task::Locate(task) => task.handle_event(context, event),
             Task::Ping(task) => task.handle_event(context, event),
             Task::BucketSummary(task) => task.handle_event(context, event),
+            Task::BucketUpdate(task) => task.handle_event(context, event),
             Task::Call(task) => task.handle_event(context, event),
             Task::Catalog(task) => task.handle_event(context, event),
             Task::Deletion(task) => task.handle_event(context, event),

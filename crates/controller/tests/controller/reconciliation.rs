@@ -23,7 +23,7 @@ pub fn take_reconciliations(controller: &mut Controller) -> Vec<Reconciliation> 
 }
 
 pub fn build_report(descriptor: &ShardDescriptor, catalog_era: Option<u64>) -> ControlRequest {
-    ReportReconciliation { descriptor: Box::new(descriptor.clone()), catalog_era }
+    ReportReconciliation { descriptor: Box::new(descriptor.clone()), catalog_era, report: Default::default() }
 }
 
 fn confirm_shards(controller: &mut Controller, shards: &[ShardDescriptor]) {
@@ -37,9 +37,21 @@ fn confirm_shards(controller: &mut Controller, shards: &[ShardDescriptor]) {
 
 #[test]
 fn send_catalog_to_recovered_shard_only_after_its_descriptor_commits() {
+    SUPPORTED_VERSIONS.for_each(check_catalog_for_recovered_shard);
+}
+
+fn check_catalog_for_recovered_shard(cluster_version: u32) {
     let mut controller = Controller::new(3);
-    let [deleted_id, reopened_id, fenced_id] =
-        ["deleted", "reopened", "fenced"].map(|name| controller.create_bucket(name, 1));
+    controller.node_version = cluster_version;
+    let [deleted_id, reopened_id, fenced_id] = ["deleted", "reopened", "fenced"].map(|name| {
+        let request = CreateBucket {
+            name: name.into(),
+            stripe_count: 64,
+            creation_token: 1,
+            options: Default::default(),
+        };
+        controller.fetch_entry(request).current.unwrap().layout.bucket_id
+    });
     controller.run_deletion("deleted", deleted_id, true);
     controller.run_deletion("reopened", reopened_id, false);
     controller.fetch_entry(BeginDeletion { name: "fenced".into(), bucket_id: fenced_id, last_attempt: 0 });
@@ -57,12 +69,16 @@ fn send_catalog_to_recovered_shard_only_after_its_descriptor_commits() {
             current_ids: BucketIdSet::from_iter([reopened_id, fenced_id]),
             deleted_ids: BucketIdSet::from_iter([deleted_id]),
         },
-        deletions: vec![
-            (BucketLayout::new(fenced_id, 16), 1, BucketState::Fenced),
-            (BucketLayout::new(reopened_id, 16), 1, BucketState::Open),
-        ],
+        ..Default::default()
     };
-    assert_eq!(take_reconciliations(&mut controller), [expected]);
+    let mut requests = take_reconciliations(&mut controller);
+    assert_eq!(requests[0].deletions.is_empty(), Feature::BucketSettings.is_enabled(cluster_version));
+    let descriptors =
+        [(reopened_id, BucketState::Open), (fenced_id, BucketState::Fenced)].map(|(bucket_id, state)| {
+            (BucketLayout::new(bucket_id, 64), BucketStatus { attempt: 1, state }.into())
+        });
+    assert_eq!(requests[0].take_page().descriptors, descriptors);
+    assert_eq!(requests, [expected]);
 }
 
 #[test]

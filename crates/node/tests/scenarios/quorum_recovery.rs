@@ -174,7 +174,7 @@ fn serve_nothing_after_return_until_recovered_controller_has_sent_its_catalog() 
     }
 
     let (position, catalog) = (Position::from_slot(0), CatalogSummary { era: 1, ..Default::default() });
-    let request = Reconciliation { position, shard_era: 0, catalog, deletions: Vec::new(), epoch: None };
+    let request = Reconciliation { position, shard_era: 0, catalog, ..Default::default() };
     assert_eq!(cluster.call_leader(SHARD, ShardRequest::Reconcile(Box::new(request))), Ok(Reply::Done));
     cluster.put_value(SHARD, "key", 3);
 }
@@ -819,7 +819,11 @@ fn reuse_no_bucket_id_after_recovery_of_controller() {
     [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
     recover_shard(&mut cluster, ShardId::CONTROLLER, [third, leader, successor]);
     for descriptor in cluster.get_map().shards.iter().cloned().map(Box::new) {
-        let report = ControlRequest::ReportReconciliation { descriptor, catalog_era: Some(1) };
+        let report = ControlRequest::ReportReconciliation {
+            descriptor,
+            catalog_era: Some(1),
+            report: Default::default(),
+        };
         cluster.call_leader(ShardId::CONTROLLER, ShardRequest::Control(report)).unwrap();
     }
     let created = create_bucket(&mut cluster, "created");

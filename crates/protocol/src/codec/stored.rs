@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::{
-    BucketId, BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, Condition, DeletionPhase, DiskId,
-    EpochStatus, Mutation, NodeId, ObjectContent, Part, PurgedBuckets, RequestFences, ShardId, UsedTimes,
+    BucketDescriptor, BucketId, BucketInfo, BucketState, BucketStatus, CatalogEntry, ClusterMap,
+    ClusterSettings, Condition, DeletionPhase, DiskId, EpochStatus, Mutation, NodeId, ObjectContent, Part,
+    PurgedBuckets, RequestFences, ShardId, UpdateState, UsedTimes,
 };
 
 /// A type whose encoding outlives a release: on disk, or in a stored hash. Implement it only with
@@ -47,6 +48,9 @@ macro_rules! declare_stored_types {
 declare_stored_types!(
     "shared",
     [
+        BucketDescriptor,
+        BucketStatus,
+        UpdateState,
         BucketId,
         BucketInfo,
         ClusterMap,
@@ -64,7 +68,7 @@ declare_stored_types!(
         ShardId,
         CatalogEntry
     ],
-    nested_enums = [DeletionPhase]
+    nested_enums = [BucketState, DeletionPhase]
 );
 
 impl Stored for bool {}

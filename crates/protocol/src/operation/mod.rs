@@ -21,8 +21,8 @@ pub use self::uploads::*;
 use crate::codec::deserialize_truncated;
 use crate::limits::{MAX_BATCH_ITEMS, validate_integer};
 use crate::{
-    Access, BucketId, BucketInfo, BucketOptions, ClusterStatus, ControlRequest, Error, Mutation, NodeId,
-    Record, Reply, RequestBody, RequestId, ShardId, ShardRequest, ShardVerification, codec,
+    Access, BucketId, BucketInfo, BucketOptions, BucketUpdate, ClusterStatus, ControlRequest, Error,
+    Mutation, NodeId, Record, Reply, RequestBody, RequestId, ShardId, ShardRequest, ShardVerification, codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +87,8 @@ pub enum Operation {
     /// Used by operator commands: like `Write`, but fails with `no_such_bucket` unless the name belongs to the bucket
     /// with this [`BucketInfo::creation_token`]. A proxy of 0.2.0 cannot decode it.
     WriteToBucket { creation_token: u64, target: WriteTarget, mutation: Box<Mutation> },
+    /// Returns `Bucket`, once no write can follow the previous settings. An empty `update` only finishes a pending one.
+    UpdateBucket { bucket: String, update: BucketUpdate },
 }
 
 // The columns are the name, the access, the routing through proxies, the target, the memory, and the validation of
@@ -125,6 +127,8 @@ define_operation_table! {
     CreateBucket { bucket, stripe_count, options } => "create_bucket", Administer, Unrepeatable, Bucket(bucket),
         Memory::NONE, buckets::validate_creation(*stripe_count, options);
     GetBucket { bucket } => "get_bucket", Read, Any, Bucket(bucket), Memory::NONE, Ok(());
+    UpdateBucket { bucket, .. } => "update_bucket", Administer, Unrepeatable, Bucket(bucket),
+        Memory::STRIPE_CALLS, Ok(());
     DeleteBucket { bucket } => "delete_bucket", Administer, Unrepeatable, Bucket(bucket),
         Memory::STRIPE_CALLS, Ok(());
     ListBuckets {} => "list_buckets", Read, Paged, Catalog, Memory::CATALOG, Ok(());

@@ -162,15 +162,16 @@ pub(super) fn reconcile_shards(machine: &mut Machine, time: Duration) {
     let mut bodies = Vec::new();
     machine.operations.retain(|operation| {
         let Operation::CallShard { request, .. } = operation else { return true };
-        let ShardRequest::Control(ControlRequest::ReportReconciliation { descriptor, catalog_era: None }) =
-            &**request
+        let ShardRequest::Control(ControlRequest::ReportReconciliation {
+            descriptor, catalog_era: None, ..
+        }) = &**request
         else {
             return true;
         };
         let (position, shard_era) = (descriptor.range.start.clone(), descriptor.get_era());
         let (last_bucket_id, current_ids) = (BucketId(1), BucketIdSet::from_iter([BucketId(1)]));
         let catalog = CatalogSummary { last_bucket_id, current_ids, ..CatalogSummary::default() };
-        let request = Reconciliation { position, shard_era, catalog, deletions: Vec::new(), epoch: None };
+        let request = Reconciliation { position, shard_era, catalog, ..Default::default() };
         bodies.push(RequestBody::Shard(descriptor.id, ShardRequest::Reconcile(Box::new(request))));
         false
     });

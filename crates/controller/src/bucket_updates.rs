@@ -1,0 +1,47 @@
+//! The catalog's part in an update of a bucket's settings. [`BucketSettings`] has the protocol.
+
+use zonemeta_protocol::{BucketId, BucketSettings, BucketUpdate, CatalogEntry, Error};
+
+use crate::catalog::{Catalog, find_current};
+
+impl Catalog {
+    pub fn begin_update(
+        &mut self,
+        name: &str,
+        bucket_id: BucketId,
+        last_generation: u64,
+        update: &BucketUpdate,
+    ) -> Result<Option<CatalogEntry>, Error> {
+        let mut entry = self.get_entry(name);
+        if find_current(&mut entry, bucket_id).is_none()
+            || entry.updates.pending.is_some()
+            || entry.updates.published.generation != last_generation
+        {
+            return Ok(None);
+        }
+        let settings = entry.get_settings().apply_update(update)?;
+        let mut entry = self.assign_version(entry);
+        entry.updates.pending = Some(BucketSettings { generation: entry.version, ..settings });
+        Ok(Some(entry))
+    }
+
+    pub fn finish_update(
+        &mut self,
+        name: &str,
+        bucket_id: BucketId,
+        settings: &BucketSettings,
+    ) -> Option<CatalogEntry> {
+        let mut entry = self.get_entry(name);
+        entry.updates.published = entry.updates.pending.take_if(|pending| pending == settings)?;
+        find_current(&mut entry, bucket_id)?.is_versioned = settings.versioning;
+        Some(self.assign_version(entry))
+    }
+
+    /// Begins an update to the `settings` of a shard, if a recovery has lost them.
+    pub fn adopt_settings(&mut self, name: &str, settings: &BucketSettings) -> Option<CatalogEntry> {
+        let mut entry = self.get_entry(name);
+        let latest = entry.updates.pending.clone().unwrap_or_else(|| entry.get_settings());
+        entry.updates.pending.insert(latest.clone()).merge_settings(settings);
+        (entry.updates.pending != Some(latest)).then(|| self.assign_version(entry))
+    }
+}

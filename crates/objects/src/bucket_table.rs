@@ -1,0 +1,185 @@
+//! The descriptors that a shard stores, and the one function that changes them.
+//!
+//! A descriptor has a row at the start of each part of a stripe that the shard holds. A split within a stripe adds one
+//! row, so each child inherits exactly the descriptors of its own buckets.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+use zonemeta_protocol::{
+    BucketDescriptor, BucketId, BucketLayout, BucketState, BucketStatus, Position, PositionRange, codec,
+};
+use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
+
+use crate::machine::ObjectMachine;
+use crate::pipeline::{Sequence, Sequenced};
+use crate::reconciliation::ReconciledState;
+use crate::rows::{BUCKET_FAMILY, encode_position_key, visit_rows};
+use crate::tombstone_retention::{self, RetentionTable};
+
+#[derive(Default)]
+struct StoredBucket {
+    descriptor: BucketDescriptor,
+    /// The proposal of the latest change.
+    sequence: Sequence,
+    /// The proposal of the latest change of the status.
+    status_sequence: Sequence,
+    /// Of the stripes that have a row.
+    slots: SmallVec<[u16; 8]>,
+}
+
+/// Includes unapplied changes.
+#[derive(Default)]
+pub(crate) struct BucketTable {
+    /// Only the buckets whose deletion was ever attempted, or whose settings have changed.
+    stored: BTreeMap<BucketId, StoredBucket>,
+    pub retention: RetentionTable,
+    pub reconciled: Sequenced<ReconciledState>,
+    /// Whether the shard has provisional fences, or settings that a recovered controller may lack.
+    pub may_differ_from_catalog: bool,
+}
+
+impl BucketTable {
+    pub fn load_rows(reader: &dyn RowReader, range: &PositionRange) -> StorageResult<BucketTable> {
+        let [start, end] = [&range.start, &range.end].map(|bound| encode_position_key(BUCKET_FAMILY, bound));
+        let mut table = BucketTable::default();
+        visit_rows(reader, &start, &end, |key, value| {
+            if ReconciledState::is_own_row(key) {
+                // A row at another position is that of a failed or lost split.
+                if *key == *ReconciledState::encode_row_key(&range.start) {
+                    table.reconciled.value = codec::decode(value)?;
+                }
+            } else if RetentionTable::is_own_row(key) {
+                table.retention.load_row(value)?;
+            } else {
+                // A row that was added for a split that then failed is never updated.
+                let (bucket_id, descriptor) = BucketDescriptor::decode_row(value)?;
+                let bucket = table.stored.entry(bucket_id).or_default();
+                bucket.descriptor.merge_descriptor(&descriptor);
+                bucket.slots.push(u16::from_be_bytes([key[1], key[2]]));
+                bucket.slots.dedup();
+            }
+            Ok(true)
+        })?;
+        table.remove_void_statuses(table.reconciled.value.catalog.era);
+        table.may_differ_from_catalog = table.has_provisional_fences();
+        Ok(table)
+    }
+
+    /// Removes the statuses that controllers before `catalog_era` have set. Their rows remain.
+    pub fn remove_void_statuses(&mut self, catalog_era: u64) {
+        self.stored.retain(|_, StoredBucket { descriptor, .. }| {
+            if descriptor.status.get_era() < catalog_era {
+                *descriptor = std::mem::take(&mut descriptor.settings).into();
+            }
+            *descriptor != BucketDescriptor::default()
+        });
+    }
+
+    #[inline]
+    pub fn find_descriptor(&self, bucket_id: BucketId) -> Option<&BucketDescriptor> {
+        self.stored.get(&bucket_id).map(|bucket| &bucket.descriptor)
+    }
+
+    /// Iterates in the order of IDs, from `first_id`.
+    pub fn iter_descriptors(
+        &self,
+        first_id: BucketId,
+    ) -> impl Iterator<Item = (BucketId, &BucketDescriptor)> {
+        self.stored.range(first_id..).map(|(bucket_id, bucket)| (*bucket_id, &bucket.descriptor))
+    }
+
+    pub fn has_provisional_fences(&self) -> bool {
+        self.stored.values().any(|bucket| bucket.descriptor.status.is_provisional_fence())
+    }
+
+    pub fn get_status(&self, bucket_id: BucketId) -> Sequenced<BucketStatus> {
+        let Sequenced { value: reconciled, sequence } = &self.reconciled;
+        if reconciled.is_dead(bucket_id) {
+            let value = BucketStatus { attempt: 0, state: BucketState::Deleted };
+            return Sequenced { value, sequence: *sequence };
+        }
+        self.stored.get(&bucket_id).map_or_else(Sequenced::default, |bucket| Sequenced {
+            value: bucket.descriptor.status,
+            sequence: bucket.status_sequence,
+        })
+    }
+
+    /// Returns the proposal of the latest change of the bucket's status or settings.
+    pub fn get_change_sequence(&self, bucket_id: BucketId) -> Sequence {
+        let sequence = self.stored.get(&bucket_id).map_or(Sequence::APPLIED, |bucket| bucket.sequence);
+        sequence.max(self.get_status(bucket_id).sequence)
+    }
+}
+
+impl ObjectMachine {
+    /// Stores whatever `descriptor` adds to the shard's own. Later writes follow the result.
+    pub(crate) fn merge_descriptor(&mut self, layout: BucketLayout, descriptor: &BucketDescriptor) {
+        self.buckets.stored.entry(layout.bucket_id).or_default().slots =
+            layout.iter_slots_in(&self.range).collect();
+        self.merge_into_stored_descriptor(layout.bucket_id, descriptor);
+    }
+
+    /// Like [`ObjectMachine::merge_descriptor`], for a bucket that the table has already.
+    pub(crate) fn merge_into_stored_descriptor(
+        &mut self,
+        bucket_id: BucketId,
+        descriptor: &BucketDescriptor,
+    ) {
+        let catalog_era = self.buckets.reconciled.value.catalog.era;
+        let bucket = self.buckets.stored.get_mut(&bucket_id).expect("the table has the bucket");
+        let mut merged = bucket.descriptor.clone();
+        if descriptor.status.get_era() < catalog_era {
+            merged.settings.merge_settings(&descriptor.settings);
+        } else {
+            merged.merge_descriptor(descriptor);
+        }
+        if merged == bucket.descriptor {
+            return;
+        }
+        let (sequence, batch) = self.pipeline.open_proposal();
+        let value = merged.encode_row(bucket_id);
+        for &slot in &bucket.slots {
+            let start = Position::new(slot, bucket_id, &[]).max(self.range.start.clone());
+            batch.put_row(&encode_position_key(BUCKET_FAMILY, &start), &value);
+            if merged.status.state == BucketState::Deleted && self.buckets.retention.has_state(&start) {
+                // Import tombstones would keep the deleted bucket in the catalog.
+                self.sweep.record_row(0);
+            }
+        }
+        if merged.status != bucket.descriptor.status {
+            bucket.status_sequence = sequence;
+        }
+        self.buckets.may_differ_from_catalog |=
+            merged.settings != bucket.descriptor.settings && descriptor.settings.get_era() < catalog_era;
+        (bucket.descriptor, bucket.sequence) = (merged, sequence);
+        self.seal_full_proposal();
+    }
+
+    /// Gives a child that starts at `start` the descriptor of the stripe that the split divides.
+    pub(crate) fn copy_descriptor(&mut self, start: &Position) {
+        if let Some((_, bucket_id, _)) = start.split()
+            && let Some(descriptor) = self.buckets.find_descriptor(bucket_id)
+        {
+            let key = encode_position_key(BUCKET_FAMILY, start);
+            self.pipeline.open_proposal().1.put_row(&key, &descriptor.encode_row(bucket_id));
+        }
+    }
+}
+
+/// Adds to `builder` the rows that a leader writes before a split at `child_start`, for a recovery that repeats the split.
+pub fn copy_stripe_rows(
+    reader: &dyn RowReader,
+    parent_start: &Position,
+    child_start: &Position,
+    builder: &mut WriteBatchBuilder,
+) -> StorageResult<()> {
+    let Some((slot, bucket_id, _)) = child_start.split() else { return Ok(()) };
+    let part_start = Position::new(slot, bucket_id, &[]).max(parent_start.clone());
+    for suffix in [&[][..], &[tombstone_retention::ROW_KEY_SUFFIX]] {
+        let [source_key, target_key] = [&part_start, child_start]
+            .map(|start| [&encode_position_key(BUCKET_FAMILY, start), suffix].concat());
+        reader.get(&source_key)?.inspect(|value| builder.put_row(&target_key, value));
+    }
+    Ok(())
+}
