@@ -152,7 +152,7 @@ impl ObjectMachine {
         }
         if let Some(row) = existing {
             let before = StoredVersion { row, is_current: is_latest };
-            let released = self.apply_key_change(evaluation, KeyChange::Relocate { before, after })?;
+            let released = self.apply_key_change(evaluation, KeyChange::Revise { before, after })?;
             self.move_outcome(position, row, released)?;
         } else if is_latest {
             self.replace_latest_version(evaluation, Some(after))?;

@@ -4,12 +4,12 @@
 //! versions and all markers are history rows.
 
 use bytes::Bytes;
-use zonemeta_protocol::{Location, ObjectContent, Part, Position, RecordStamp, Uuid, codec};
+use zonemeta_protocol::{Feature, Location, ObjectContent, Part, Position, RecordStamp, Uuid, codec};
 use zonemeta_storage::StorageResult;
 
 use crate::extents::exclude_retained;
 use crate::machine::ObjectMachine;
-use crate::record_row::{RecordRow, StoredDigest, encode_record};
+use crate::record_row::{RecordRow, StoredDigest, encode_record, replace_relocated_bytes};
 use crate::rows::{self, RECORD_FAMILY};
 use crate::write::Evaluation;
 
@@ -55,8 +55,8 @@ pub(crate) enum KeyChange<'a> {
     Delete { before: Option<&'a RecordRow<'a>>, marker: Option<NewVersion<'a>> },
     /// Removes `before`. The history row `promoted` becomes the current record.
     DeleteVersion { before: StoredVersion<'a>, promoted: Option<&'a RecordRow<'a>> },
-    /// `after` is the version `before` with other locations and a higher revision.
-    Relocate { before: StoredVersion<'a>, after: NewVersion<'a> },
+    /// `after` is the version `before` with a higher revision.
+    Revise { before: StoredVersion<'a>, after: NewVersion<'a> },
     /// Adds a version or a marker below the newest one.
     ImportNoncurrent { after: NewVersion<'a> },
     /// `before` is the part with the number of `after`.
@@ -76,7 +76,13 @@ impl ObjectMachine {
         let position = evaluation.position;
         match change {
             KeyChange::Put { before, after } => {
-                self.write_record_row(position, Some(after.encode_row()));
+                let mut value = after.encode_row();
+                if let Some(before) = before
+                    && let Some(relocated) = before.find_inherited_bytes(after.get_locations())?
+                {
+                    value = replace_relocated_bytes(&value, &relocated)?;
+                }
+                self.write_record_row(position, Some(value));
                 self.supersede_record(evaluation, before, after.get_locations())
             }
             KeyChange::Delete { before, marker } => {
@@ -96,10 +102,7 @@ impl ObjectMachine {
                 }
                 list_released(before.row, &[])
             }
-            KeyChange::Relocate { before, after } => {
-                self.replace_version(position, before, Some(after.encode_row()));
-                list_released(before.row, after.get_locations())
-            }
+            KeyChange::Revise { before, after } => self.revise_version(evaluation, before, after),
             KeyChange::ImportNoncurrent { after } => {
                 self.write_history_row(position, after.stamp.version, Some(&after.encode_row()));
                 Ok(Vec::new())
@@ -116,6 +119,33 @@ impl ObjectMachine {
                 Ok(collect_locations(before))
             }
         }
+    }
+
+    /// Returns the released locations, and records them in the version and in the current record, against which
+    /// puts are checked.
+    fn revise_version(
+        &mut self,
+        evaluation: &Evaluation<'_>,
+        before: StoredVersion<'_>,
+        after: NewVersion<'_>,
+    ) -> StorageResult<Vec<Location>> {
+        let released = list_released(before.row, after.get_locations())?;
+        let mut relocated = before.row.decode_relocated_bytes()?;
+        if !released.is_empty() && Feature::SafeEdits.is_enabled(evaluation.context.cluster_version) {
+            relocated = Some(relocated.unwrap_or_default().add_locations(&released));
+            if let Some(current) = evaluation.record.as_ref().filter(|_| !before.is_current) {
+                let relocated =
+                    current.decode_relocated_bytes()?.unwrap_or_default().add_locations(&released);
+                let value = replace_relocated_bytes(current.value, &relocated)?;
+                self.write_record_row(evaluation.position, Some(value));
+            }
+        }
+        let mut value = after.encode_row();
+        if let Some(relocated) = &relocated {
+            value = replace_relocated_bytes(&value, relocated)?;
+        }
+        self.replace_version(evaluation.position, before, Some(value));
+        Ok(released)
     }
 
     /// Moves `record` to the history of a versioned bucket. Otherwise returns the locations that it releases.

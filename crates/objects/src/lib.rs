@@ -6,7 +6,8 @@
 //! | `validation` | Checks of untrusted requests |
 //! | `lookup` | Reads the rows that a write needs, one request per key at a time |
 //! | `related_rows` | The history, upload and part rows that some writes also need |
-//! | `write` | Deduplication and conditions |
+//! | `write`, `conditions` | Deduplication and conditions |
+//! | `relocated_bytes` | What a record keeps so that no put undoes a relocation |
 //! | `records`, `versions`, `imports`, `uploads` | The evaluation of each kind of write |
 //! | `key_change` | The row changes of every change of a key's versions and parts |
 //! | `version_counter` | The next version, and the recovery epoch that bounds it |
@@ -23,6 +24,7 @@
 
 mod bucket_table;
 mod buckets;
+mod conditions;
 mod descriptor_exchange;
 mod digest;
 mod directory_cache;
@@ -42,6 +44,7 @@ mod reconciliation;
 mod record_row;
 mod records;
 mod related_rows;
+mod relocated_bytes;
 pub mod rows;
 mod scan;
 mod shard_time;

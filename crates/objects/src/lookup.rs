@@ -52,7 +52,7 @@ impl KeyRequest {
 
     /// Returns the write if it needs [`RelatedRows`].
     fn find_related_write(&self) -> Option<&KeyWrite> {
-        self.get_write().filter(|write| RelatedRows::is_needed(&write.mutation))
+        self.get_write().filter(|write| RelatedRows::is_needed(write))
     }
 }
 

@@ -1,6 +1,7 @@
 //! The value of a record row or a history row: the packed record, then the request that wrote it.
 //!
 //! A lookup returns the first part. The [`Trailer`] is stored in reverse, so it is found without parsing the record.
+//! After a relocation, an extension with the [`RelocatedBytes`] lies between the two.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,9 +9,10 @@ use zonemeta_protocol::{
     Condition, EncodedRecord, ImportedVersion, Mutation, ObjectContent, PackedRecord, Record, RecordStamp,
     Uuid, WriteOutcome, codec, get_uuid_time_ms, pack_record,
 };
-use zonemeta_storage::StorageResult;
+use zonemeta_storage::{StorageError, StorageResult};
 
 use crate::digest::{self, RequestDigest};
+use crate::relocated_bytes::RelocatedBytes;
 use crate::rows::StoredOutcome;
 
 const UUID_TIME_BYTES: usize = 6;
@@ -28,6 +30,9 @@ pub(crate) enum StoredDigest {
     Explicit(RequestDigest),
     /// The request was an import that committed a revision above its version. From cluster version 6 on.
     Import(RequestDigest, ImportRevisions),
+    /// This many bytes precede the trailer: another variant, then [`RelocatedBytes`]. [`RecordRow::decode`] returns
+    /// that variant instead. Requires [`zonemeta_protocol::Feature::SafeEdits`].
+    InExtension(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,13 +51,28 @@ pub(crate) struct Trailer {
     digest: StoredDigest,
 }
 
-/// Returns the length of the packed record, and the trailer.
-fn split_row(value: &[u8]) -> StorageResult<(usize, Trailer)> {
+/// Returns the packed record, the extension, which is empty in most rows, and the trailer.
+fn split_row(value: &[u8]) -> StorageResult<(&[u8], &[u8], Trailer)> {
     let (mut buffer, length) = ([0; MAX_TRAILER_BYTES], value.len().min(MAX_TRAILER_BYTES));
     buffer[MAX_TRAILER_BYTES - length..].copy_from_slice(&value[value.len() - length..]);
     buffer.reverse();
-    let (trailer, remainder) = codec::decode_prefix(&buffer[..length])?;
-    Ok((value.len() - length + remainder.len(), trailer))
+    let (trailer, remainder) = codec::decode_prefix::<Trailer>(&buffer[..length])?;
+    let body = &value[..value.len() - length + remainder.len()];
+    let StoredDigest::InExtension(extension_bytes) = trailer.digest else { return Ok((body, &[], trailer)) };
+    let record_length = body.len().checked_sub(extension_bytes as usize).ok_or_else(|| {
+        StorageError::Corruption(format!(
+            "record extension has {extension_bytes} bytes; expected at most {}",
+            body.len()
+        ))
+    })?;
+    Ok((&body[..record_length], &body[record_length..], trailer))
+}
+
+fn finish_row(mut value: Vec<u8>, trailer: &Trailer) -> Bytes {
+    let body_length = value.len();
+    codec::encode_stored_into(trailer, &mut value);
+    value[body_length..].reverse();
+    value.into()
 }
 
 /// A delete marker has no `content`.
@@ -64,17 +84,22 @@ pub(crate) fn encode_record(
 ) -> Bytes {
     let mut value = Vec::with_capacity(INITIAL_CAPACITY_BYTES);
     pack_record(stamp, content, &mut value);
-    let record_length = value.len();
     let time_offset_ms = get_uuid_time_ms(uuid).wrapping_sub(stamp.modified_at.0).cast_signed();
     let uuid_suffix = *uuid.as_bytes().last_chunk().expect("a UUID has 16 bytes");
-    codec::encode_stored_into(&Trailer { time_offset_ms, uuid_suffix, digest }, &mut value);
-    value[record_length..].reverse();
-    value.into()
+    finish_row(value, &Trailer { time_offset_ms, uuid_suffix, digest })
+}
+
+/// Returns the row `value` with `relocated` in its extension.
+pub(crate) fn replace_relocated_bytes(value: &[u8], relocated: &RelocatedBytes) -> StorageResult<Bytes> {
+    let (record, _, trailer) = split_row(value)?;
+    let extension = codec::encode_stored(&(RecordRow::decode(value)?.digest, relocated));
+    let digest = StoredDigest::InExtension(extension.len() as u32);
+    Ok(finish_row([record, &extension].concat(), &Trailer { digest, ..trailer }))
 }
 
 /// Returns the packed record in a row, without copying it.
 pub(crate) fn slice_record(mut value: Bytes) -> StorageResult<EncodedRecord> {
-    value.truncate(split_row(&value)?.0);
+    value.truncate(split_row(&value)?.0.len());
     Ok(value)
 }
 
@@ -94,16 +119,24 @@ pub struct RecordRow<'a> {
     /// The whole row.
     pub value: &'a [u8],
     pub packed: PackedRecord<'a>,
+    /// Encoded [`RelocatedBytes`], or empty.
+    relocated_bytes: &'a [u8],
 }
 
 impl<'a> RecordRow<'a> {
     pub fn decode(value: &'a [u8]) -> StorageResult<RecordRow<'a>> {
-        let (record_length, trailer) = split_row(value)?;
-        let packed = PackedRecord::parse_bytes(&value[..record_length])?;
+        let (record, extension, trailer) = split_row(value)?;
+        let packed = PackedRecord::parse_bytes(record)?;
+        let (digest, relocated_bytes) =
+            if extension.is_empty() { (trailer.digest, extension) } else { codec::decode_prefix(extension)? };
         let time_ms = packed.stamp.modified_at.0.wrapping_add_signed(trailer.time_offset_ms);
         let mut uuid = (u128::from(time_ms) << (128 - 8 * UUID_TIME_BYTES)).to_be_bytes();
         uuid[UUID_TIME_BYTES..].copy_from_slice(&trailer.uuid_suffix);
-        Ok(RecordRow { uuid: Uuid::from_bytes(uuid), digest: trailer.digest, value, packed })
+        Ok(RecordRow { uuid: Uuid::from_bytes(uuid), digest, value, packed, relocated_bytes })
+    }
+
+    pub(crate) fn decode_relocated_bytes(&self) -> StorageResult<Option<RelocatedBytes>> {
+        Ok((!self.relocated_bytes.is_empty()).then(|| codec::decode(self.relocated_bytes)).transpose()?)
     }
 
     pub fn compute_digest(&self) -> StorageResult<RequestDigest> {
@@ -111,6 +144,9 @@ impl<'a> RecordRow<'a> {
             StoredDigest::Explicit(digest) | StoredDigest::Import(digest, _) => return Ok(digest),
             StoredDigest::Put => Condition::None,
             StoredDigest::PutIfAbsent => Condition::IfAbsent,
+            StoredDigest::InExtension(_) => {
+                return Err(StorageError::Corruption("record extension has no request digest".into()));
+            }
         };
         Ok(digest::hash_put(condition, &self.packed.decode_content()?))
     }

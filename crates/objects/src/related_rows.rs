@@ -1,8 +1,8 @@
-//! The rows beyond the record and the outcome that a write needs. Puts and deletes need none.
+//! The rows beyond the record and the outcome that a write needs. Ordinary puts and deletes need none.
 
 use bytes::Bytes;
 use zonemeta_protocol::limits::MAX_PART_COUNT;
-use zonemeta_protocol::{Mutation, Part, Position, Relocation, codec, estimate_location_bytes};
+use zonemeta_protocol::{Condition, Mutation, Part, Position, Relocation, codec, estimate_location_bytes};
 use zonemeta_storage::{RowReader, StorageResult};
 
 use crate::imports::Removals;
@@ -25,8 +25,11 @@ pub(crate) struct RelatedRows {
 }
 
 impl RelatedRows {
-    pub fn is_needed(mutation: &Mutation) -> bool {
-        !matches!(mutation, Mutation::Put(_) | Mutation::Delete | Mutation::CreateUpload { .. })
+    pub fn is_needed(write: &KeyWrite) -> bool {
+        use Mutation::{AbortUpload, CompleteUpload, DeleteVersion, Import, PutPart, Relocate};
+        matches!(write.mutation, DeleteVersion { .. } | Relocate(_) | Import(_))
+            || matches!(write.mutation, PutPart { .. } | CompleteUpload(_) | AbortUpload { .. })
+            || matches!(write.condition, Condition::IfLatestVersion(_))
     }
 
     pub fn estimate_size_bytes(&self) -> usize {
@@ -66,6 +69,12 @@ impl RelatedRows {
             }
             Mutation::AbortUpload { upload_id } => related.read_whole_upload(reader, position, *upload_id)?,
             _ => {}
+        }
+        if matches!(write.condition, Condition::IfLatestVersion(_))
+            && !has_record
+            && related.newest_versions.is_empty()
+        {
+            related.newest_versions = rows::read_newest_versions(reader, position, 1)?;
         }
         if let Mutation::Import(import) = &write.mutation
             && !import.restore_deleted

@@ -5,6 +5,7 @@ use zonemeta_protocol::{WriteFailure, WriteOutcome, declare_stored_types};
 use crate::machine_state::{MachineState, StateExtension};
 use crate::reconciliation::ReconciledState;
 use crate::record_row::{StoredDigest, Trailer};
+use crate::relocated_bytes::RelocatedBytes;
 use crate::rows::{Garbage, StoredOutcome, UploadRow};
 use crate::shard_time::WallTracking;
 use crate::tombstone_retention::{CollectedBounds, StripeUsage};
@@ -18,6 +19,8 @@ declare_stored_types!(
         MachineState,
         ReconciledState,
         StateExtension,
+        RelocatedBytes,
+        StoredDigest,
         StoredOutcome,
         ImportTombstone,
         StripeUsage,
@@ -25,7 +28,7 @@ declare_stored_types!(
         UploadRow,
         WallTracking
     ],
-    nested_enums = [StoredDigest, WriteFailure, WriteOutcome]
+    nested_enums = [WriteFailure, WriteOutcome]
 );
 
 #[cfg(test)]
@@ -38,7 +41,7 @@ mod tests {
 
     use super::*;
     use crate::digest::hash_write;
-    use crate::record_row::encode_record;
+    use crate::record_row::{encode_record, replace_relocated_bytes};
     use crate::rows::{self, OUTCOME_FAMILY};
 
     fn build_content(offset: Option<u64>) -> ObjectContent {
@@ -58,6 +61,8 @@ mod tests {
         };
         let layout = BucketLayout::new(BucketId(7), 1024);
         let position = layout.locate_key("a/b.jpg");
+        let relocated = RelocatedBytes::default().add_locations(&build_content(Some(4096)).locations);
+        let extended_row = replace_relocated_bytes(&encode_row(301, Some(build_content(None))), &relocated);
         let lines = [
             format_sample("position", &position.0),
             format_sample(
@@ -70,6 +75,7 @@ mod tests {
             format_sample("part key", &rows::encode_part_key(&position, 300, 2)),
             format_sample("record with uniform locations", &encode_row(300, Some(build_content(None)))),
             format_sample("relocated record with extents", &encode_row(301, Some(build_content(Some(4096))))),
+            format_sample("record with an extension", &extended_row.unwrap()),
             format_sample("delete marker", &encode_row(300, None)),
             format_sample(
                 "put digest",

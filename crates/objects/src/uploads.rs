@@ -75,6 +75,9 @@ impl ObjectMachine {
             locations: collect_locations(selected),
             metadata: upload.metadata.clone(),
         };
+        if evaluation.may_undo_relocation(&content.locations)? {
+            return Ok(self.record_failed_condition(evaluation));
+        }
         let mut released = self.delete_upload(evaluation, upload.upload_id, &related.parts)?;
         let outcome = self.put_record(evaluation, &content)?;
         exclude_retained(&mut released, &content.locations);

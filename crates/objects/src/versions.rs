@@ -47,12 +47,12 @@ impl ObjectMachine {
         let Some(before) = select_version(evaluation, history.as_ref(), relocation.version)
             .filter(|version| version.row.packed.stamp.revision == relocation.if_revision)
         else {
-            return Ok(self.record_outcome(evaluation, WriteOutcome::PreconditionFailed, Vec::new()));
+            return Ok(self.record_failed_condition(evaluation));
         };
         let content =
             ObjectContent { locations: relocation.locations.clone(), ..before.row.packed.decode_content()? };
         let after = self.build_revision(evaluation, before.row, &content)?;
-        let released = self.apply_key_change(evaluation, KeyChange::Relocate { before, after })?;
+        let released = self.apply_key_change(evaluation, KeyChange::Revise { before, after })?;
         let RecordStamp { version, revision, .. } = after.stamp;
         Ok(self.record_outcome(evaluation, WriteOutcome::Committed { version, revision }, released))
     }
@@ -75,7 +75,7 @@ impl ObjectMachine {
 }
 
 /// `history` is the history row of `version`, which defaults to that of the current record.
-fn select_version<'a>(
+pub(crate) fn select_version<'a>(
     evaluation: &'a Evaluation<'_>,
     history: Option<&'a RecordRow<'a>>,
     version: Option<u64>,

@@ -2,8 +2,8 @@
 
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{
-    BucketState, Condition, DiskFullness, Mutation, Position, Rejection, Reply, Timestamp, Uuid,
-    WriteFailure, WriteOutcome, get_uuid_time_ms,
+    BucketState, DiskFullness, Mutation, Position, Rejection, Reply, Timestamp, Uuid, WriteFailure,
+    WriteOutcome, check_write_version, get_uuid_time_ms,
 };
 use zonemeta_replication::MachineContext;
 use zonemeta_storage::StorageResult;
@@ -93,7 +93,7 @@ impl ObjectMachine {
     }
 
     fn execute_write(&mut self, evaluation: &Evaluation<'_>, rows: &KeyRows) -> StorageResult<WriteOutcome> {
-        let KeyWrite { condition, mutation, .. } = evaluation.write;
+        let mutation = &evaluation.write.mutation;
         let record = evaluation.record.as_ref();
         // The digest covers the upload ID, so an equal one proves that the record is this completion's.
         if let (Mutation::CompleteUpload(_), Some(record)) = (mutation, record)
@@ -105,10 +105,13 @@ impl ObjectMachine {
             || rows.related.as_deref().expect("the lookup reads the related rows of a new write");
         // `NoSuchUpload` takes precedence, because a failed condition means that the upload stays open.
         let lacks_upload = matches!(mutation, Mutation::CompleteUpload(_)) && get_related().upload.is_none();
-        if !lacks_upload && !is_condition_met(*condition, record) {
-            return Ok(self.record_outcome(evaluation, WriteOutcome::PreconditionFailed, Vec::new()));
+        if !lacks_upload && !evaluation.is_condition_met(rows.related.as_deref())? {
+            return Ok(self.record_failed_condition(evaluation));
         }
         match mutation {
+            Mutation::Put(content) if evaluation.may_undo_relocation(&content.locations)? => {
+                Ok(self.record_failed_condition(evaluation))
+            }
             Mutation::Put(content) => self.put_record(evaluation, content),
             Mutation::Delete => self.delete_record(evaluation),
             Mutation::DeleteVersion { version } => self.delete_version(evaluation, get_related(), *version),
@@ -163,6 +166,12 @@ impl ObjectMachine {
             {
                 Rejection::InvalidArgument(error.message)
             }
+            (_, Some(write))
+                if let Err(error) =
+                    check_write_version(write.condition, &write.mutation, context.cluster_version) =>
+            {
+                Rejection::InvalidArgument(error.message)
+            }
             (_, Some(write)) if !context.disk_fullness.has_room_for(&write.mutation, write.is_versioned) => {
                 Rejection::InsufficientStorage
             }
@@ -178,6 +187,10 @@ impl ObjectMachine {
         let fence = StoredOutcome { outcome: WriteOutcome::Aborted, digest: None };
         self.write_outcome_row(&request.position, request.uuid, fence, Vec::new());
         fence.outcome
+    }
+
+    pub(crate) fn record_failed_condition(&mut self, evaluation: &Evaluation<'_>) -> WriteOutcome {
+        self.record_outcome(evaluation, WriteOutcome::PreconditionFailed, Vec::new())
     }
 
     pub(crate) fn record_failure(
@@ -199,12 +212,4 @@ fn answer_duplicate(uuid: Uuid, digest: Option<RequestDigest>, recorded: Sequenc
         _ => Ok(recorded.value.outcome),
     };
     Sequenced { value, sequence: recorded.sequence }
-}
-
-fn is_condition_met(condition: Condition, record: Option<&RecordRow<'_>>) -> bool {
-    match condition {
-        Condition::None => true,
-        Condition::IfAbsent => record.is_none(),
-        Condition::IfVersion(version) => record.is_some_and(|record| record.packed.stamp.version == version),
-    }
 }

@@ -63,6 +63,9 @@ struct Simulation {
 fn is_condition_met(condition: Condition, state: KeyState) -> bool {
     match condition {
         Condition::None => true,
+        Condition::IfRevision { .. } | Condition::IfLatestVersion(_) => {
+            unreachable!("the test does not generate it")
+        }
         Condition::IfAbsent => state.is_none(),
         Condition::IfVersion(expected) => state.is_some_and(|(version, _)| version == expected),
     }

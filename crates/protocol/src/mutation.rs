@@ -1,13 +1,17 @@
 //! The changes that one write can make to a key, and their results.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::codec::deserialize_metadata;
 use crate::limits::{MAX_INTEGER, MAX_LOCATION_COUNT, validate_integer};
 use crate::record::{estimate_location_bytes, estimate_metadata_bytes, validate_metadata};
-use crate::{Access, Error, ErrorCode, ImportedVersion, ObjectContent, Part, Relocation, UploadCompletion};
+use crate::{
+    Access, Error, ErrorCode, Feature, ImportedVersion, ObjectContent, Part, Relocation, UploadCompletion,
+    version_6,
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
@@ -16,16 +20,88 @@ pub enum Condition {
     IfAbsent,
     /// Fails for an absent key.
     IfVersion(u64),
+    /// `revision` is that of the current record, or of the version that a delete names. `version` adds `IfVersion`.
+    IfRevision {
+        revision: u64,
+        version: Option<u64>,
+    },
+    /// Like `IfVersion`, but the key's newest version can also be a delete marker.
+    IfLatestVersion(u64),
+}
+
+/// A condition as the HTTP API and the command line state it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ConditionFields {
+    pub if_absent: bool,
+    pub if_version: Option<u64>,
+    pub if_revision: Option<u64>,
+    pub if_latest_version: Option<u64>,
+}
+
+impl ConditionFields {
+    /// Only `if_version` and `if_revision` can be combined.
+    pub fn into_condition(self) -> Result<Condition, Error> {
+        let record_condition = match self.if_revision {
+            Some(revision) => Some(Condition::IfRevision { revision, version: self.if_version }),
+            None => self.if_version.map(Condition::IfVersion),
+        };
+        let latest_condition = self.if_latest_version.map(Condition::IfLatestVersion);
+        let mut conditions =
+            [record_condition, latest_condition, self.if_absent.then_some(Condition::IfAbsent)]
+                .into_iter()
+                .flatten();
+        let first = conditions.next().unwrap_or_default();
+        conditions.next().map_or(Ok(first), |second| {
+            Err(Error::invalid_argument(format!("{first} and {second}; expected at most one condition")))
+        })
+    }
+}
+
+impl fmt::Display for Condition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Condition::None => write!(formatter, "no condition is set"),
+            Condition::IfAbsent => write!(formatter, "if_absent is true"),
+            Condition::IfVersion(version) => write!(formatter, "if_version is {version}"),
+            Condition::IfRevision { revision, version: None } => {
+                write!(formatter, "if_revision is {revision}")
+            }
+            Condition::IfRevision { revision, version: Some(version) } => {
+                write!(formatter, "if_version is {version} and if_revision is {revision}")
+            }
+            Condition::IfLatestVersion(version) => write!(formatter, "if_latest_version is {version}"),
+        }
+    }
 }
 
 impl Condition {
     pub(crate) fn validate(self) -> Result<(), Error> {
-        if let Condition::IfVersion(version) = self {
-            validate_integer("if_version", version)
-        } else {
-            Ok(())
+        match self {
+            Condition::None | Condition::IfAbsent => Ok(()),
+            Condition::IfVersion(version) => validate_integer("if_version", version),
+            Condition::IfRevision { revision, version } => {
+                validate_integer("if_version", version.unwrap_or(0))?;
+                validate_integer("if_revision", revision)
+            }
+            Condition::IfLatestVersion(version) => validate_integer("if_latest_version", version),
         }
     }
+}
+
+/// Fails for a write that a cluster at `cluster_version` does not support.
+#[inline]
+pub fn check_write_version(
+    condition: Condition,
+    mutation: &Mutation,
+    cluster_version: u32,
+) -> Result<(), Error> {
+    let subject = match condition {
+        Condition::IfRevision { .. } if version_6::has_mutation(mutation) => "if_revision",
+        Condition::IfLatestVersion(_) => "if_latest_version",
+        _ if version_6::has_mutation(mutation) => return Ok(()),
+        _ => mutation.get_name(),
+    };
+    Feature::SafeEdits.check_enabled(cluster_version, subject)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

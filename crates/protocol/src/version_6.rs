@@ -91,7 +91,7 @@ fn has_condition(condition: &Condition) -> bool {
 }
 
 #[inline]
-fn has_mutation(mutation: &Mutation) -> bool {
+pub(crate) fn has_mutation(mutation: &Mutation) -> bool {
     use Mutation::*;
     matches!(mutation, Put(_) | Delete | DeleteVersion { .. } | Relocate(_) | Import(_))
         || matches!(mutation, CreateUpload { .. } | PutPart { .. } | CompleteUpload(_) | AbortUpload { .. })
@@ -145,7 +145,9 @@ pub(crate) fn has_operation(operation: &Operation) -> bool {
     match operation {
         PutObject(put) => has_condition(&put.condition),
         DeleteObject(delete) => has_condition(&delete.condition),
-        Write { mutation, .. } | WriteToBucket { mutation, .. } => has_mutation(mutation),
+        Write { target, mutation } | WriteToBucket { target, mutation, .. } => {
+            has_condition(&target.condition) && has_mutation(mutation)
+        }
         CallShard { request, .. } => has_shard_request(request),
         CallNode { body, .. } => has_request(body),
         GetObject { .. } | GetVersion { .. } | GetOutcome { .. } | ListObjects(_) | ListVersions(_) => true,

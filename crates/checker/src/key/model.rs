@@ -68,7 +68,8 @@ impl Predicate {
     /// Returns what `condition` says about the key if its evaluation had the result `is_satisfied`.
     pub fn from_condition(condition: Condition, is_satisfied: bool) -> Option<Predicate> {
         match (condition, is_satisfied) {
-            (Condition::None, _) => None,
+            // This model has neither revisions nor delete markers. `object_model` checks those conditions.
+            (Condition::None | Condition::IfRevision { .. } | Condition::IfLatestVersion(_), _) => None,
             (Condition::IfAbsent, true) => Some(Predicate::Absent),
             (Condition::IfAbsent, false) => Some(Predicate::Present),
             (Condition::IfVersion(version), true) => Some(Predicate::Version(version)),

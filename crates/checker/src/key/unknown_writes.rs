@@ -41,7 +41,7 @@ impl UnknownWrites {
         for &(start, payload) in &model.unknown_writes {
             let is_put = payload.content.is_some();
             let may_follow_unknown_put = match payload.condition {
-                Condition::None => {
+                Condition::None | Condition::IfRevision { .. } | Condition::IfLatestVersion(_) => {
                     writes.unconditional.add_write(is_put, start);
                     true
                 }

@@ -1,7 +1,8 @@
 //! Checks one bucket's history of versions, relocations, imports, uploads and garbage against a reference
 //! model. It searches for a linearization of each key, so it suits thousands of calls, not millions.
 //!
-//! Every write must carry a request ID, and two locations must be equal or disjoint.
+//! Every write must carry a request ID, and two locations must be equal or disjoint. Relocations may release at
+//! most 256 locations of a key between its deletes, because the model never forgets one.
 
 mod garbage;
 mod observation;
@@ -42,6 +43,8 @@ pub struct BucketHistory {
     pub is_versioned: bool,
     /// No write of the history has an earlier modification time, except an import.
     pub start_time: Timestamp,
+    /// The cluster can have had an older version until this time.
+    pub upgraded_at: MonotonicTime,
     pub calls: Vec<RecordedCall>,
     pub final_contents: BucketContents,
 }
@@ -80,7 +83,7 @@ pub fn check_object_model(history: &BucketHistory) -> Result<ModelReport, String
             invoked_at: end,
             completed_at: end,
         }));
-        let state = KeyState::new(history.is_versioned, history.start_time);
+        let state = KeyState::new(history);
         search::find_linearization(state, key_history.steps).map_err(describe_violation)?;
         report.linearized_key_count += 1;
     }

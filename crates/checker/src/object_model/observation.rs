@@ -170,7 +170,12 @@ fn convert_result(call: &RecordedCall) -> Option<WriteResult> {
             return Some(WriteResult::NotCommitted);
         }
         (Err(error), _) => {
-            let codes = [ErrorCode::PreconditionFailed, ErrorCode::NoSuchUpload, ErrorCode::InvalidPart];
+            let codes = [
+                ErrorCode::PreconditionFailed,
+                ErrorCode::NoSuchKey,
+                ErrorCode::NoSuchUpload,
+                ErrorCode::InvalidPart,
+            ];
             return codes.contains(&error.code).then_some(WriteResult::Failed(error.code));
         }
         (Ok(_), _) => return None,

@@ -10,8 +10,8 @@ use zonemeta_protocol::{
     ObjectVersion, Part, PartPage, Record, Relocation, Timestamp, UploadCompletion,
 };
 
-use super::BucketContents;
 use super::observation::{Observation, Step, WriteResult};
+use super::{BucketContents, BucketHistory};
 
 /// The nodes' monotonic clocks may run faster than the history's clock.
 const MIN_AGE_FRACTION: f64 = 0.9;
@@ -25,6 +25,9 @@ struct Version {
     /// The revision that an import requested, and the one that it committed.
     imported_revisions: Option<(u64, u64)>,
     completion: Option<(Condition, UploadCompletion)>,
+    /// What relocations released while this version or its predecessors were current, or from this version. The value
+    /// is false if the cluster version may have been too low to record the location.
+    relocated: BTreeMap<Location, bool>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -37,6 +40,7 @@ struct Upload {
 pub(super) struct KeyState {
     is_versioned: bool,
     start_time: Timestamp,
+    upgraded_at: MonotonicTime,
     /// The highest version, revision or upload ID so far.
     max_number: u64,
     versions: BTreeMap<u64, Version>,
@@ -46,8 +50,8 @@ pub(super) struct KeyState {
 }
 
 impl KeyState {
-    pub fn new(is_versioned: bool, start_time: Timestamp) -> KeyState {
-        KeyState { is_versioned, start_time, ..KeyState::default() }
+    pub fn new(&BucketHistory { is_versioned, start_time, upgraded_at, .. }: &BucketHistory) -> KeyState {
+        KeyState { is_versioned, start_time, upgraded_at, ..KeyState::default() }
     }
 
     /// Whether `step` can happen in this state without changing it.
@@ -89,16 +93,60 @@ impl KeyState {
         };
         if self.is_repeated_completion(condition, mutation)
             || self.find_failure(condition, mutation).is_some()
+            || self.find_relocated_location(mutation) == Some(true)
         {
             return None;
         }
         let mut next = self.clone();
         next.change_key(condition, mutation, version, revision)?;
+        next.record_relocations(self, step.invoked_at >= self.upgraded_at);
         let referenced = next.collect_locations();
         next.released_at
             .extend(self.collect_locations().into_iter().map(|location| (location, step.invoked_at)));
         next.released_at.retain(|location, _| !referenced.contains(location));
         Some(next)
+    }
+
+    /// Updates `Version::relocated` for the write that led from `previous` to this state.
+    fn record_relocations(&mut self, previous: &KeyState, is_upgraded: bool) {
+        let current = self.find_record(None).map(|(version, _)| version);
+        let mut released = Vec::new();
+        // The current version is the last one.
+        for (version, stored) in &mut self.versions {
+            if let Some(old) = previous.versions.get(version) {
+                let dropped = old.get_locations().iter().filter(|old| !stored.get_locations().contains(old));
+                let dropped: Vec<_> = dropped.collect();
+                stored.relocated.clone_from(&old.relocated);
+                released.extend(dropped.iter().copied());
+                for &location in if current == Some(*version) { &released } else { &dropped } {
+                    *stored.relocated.entry(location.clone()).or_default() |= is_upgraded;
+                }
+            } else if let Some((_, old)) = previous.find_record(None).filter(|_| current == Some(*version)) {
+                stored.relocated.clone_from(&old.relocated);
+            }
+        }
+    }
+
+    /// Returns the highest value in `Version::relocated` of the locations that a put or a completion names.
+    fn find_relocated_location(&self, mutation: &Mutation) -> Option<bool> {
+        let locations = match mutation {
+            Mutation::Put(content) => content.locations.clone(),
+            Mutation::CompleteUpload(completion) => {
+                self.uploads.get(&completion.upload_id)?.build_content(completion)?.locations
+            }
+            _ => return None,
+        };
+        let (_, current) = self.find_record(None)?;
+        locations
+            .iter()
+            .filter_map(|location| {
+                current
+                    .relocated
+                    .get(location)
+                    .copied()
+                    .filter(|_| !current.get_locations().contains(location))
+            })
+            .max()
     }
 
     /// Whether `step` is a write that needs a new number, and the key is past that number.
@@ -193,7 +241,7 @@ impl KeyState {
             content: (!import.is_delete_marker).then_some(content),
             imported_time: Some(modified_at),
             imported_revisions: Some((source_revision, revision)),
-            completion: None,
+            ..Version::default()
         };
         (is_permitted && [0, revision].contains(&reported_revision))
             .then(|| self.insert_version(version, stored))
@@ -219,8 +267,9 @@ impl KeyState {
                     && self.find_record(None).is_some_and(|(current, _)| current == version)
             }
             (WriteResult::Failed(code), _) => {
+                let refusal = self.find_relocated_location(mutation).map(|_| ErrorCode::PreconditionFailed);
                 !self.is_repeated_completion(condition, mutation)
-                    && self.find_failure(condition, mutation) == Some(code)
+                    && self.find_failure(condition, mutation).or(refusal) == Some(code)
             }
             (WriteResult::NotImported, Mutation::Import(import)) => self.may_skip_import(import),
             (WriteResult::NotImported | WriteResult::NotCommitted, _) => false,
@@ -232,18 +281,30 @@ impl KeyState {
         matches!((stored, mutation), (Some(stored), Mutation::CompleteUpload(completion)) if stored.0 == condition && stored.1 == **completion)
     }
 
-    fn find_failure(&self, condition: Condition, mutation: &Mutation) -> Option<ErrorCode> {
+    fn is_condition_met(&self, condition: Condition, mutation: &Mutation) -> bool {
         let current = self.find_record(None).map(|(version, _)| version);
+        match condition {
+            Condition::None => true,
+            Condition::IfAbsent => current.is_none(),
+            Condition::IfVersion(version) => current == Some(version),
+            Condition::IfRevision { revision, version } => {
+                let named =
+                    if let Mutation::DeleteVersion { version } = *mutation { Some(version) } else { None };
+                self.find_record(named).is_some_and(|(_, stored)| stored.revision == revision)
+                    && version.is_none_or(|version| current == Some(version))
+            }
+            Condition::IfLatestVersion(version) => self.versions.keys().next_back() == Some(&version),
+        }
+    }
+
+    fn find_failure(&self, condition: Condition, mutation: &Mutation) -> Option<ErrorCode> {
         match (condition, mutation) {
             (_, Mutation::CompleteUpload(completion))
                 if !self.uploads.contains_key(&completion.upload_id) =>
             {
                 Some(ErrorCode::NoSuchUpload)
             }
-            (Condition::IfAbsent, _) if current.is_some() => Some(ErrorCode::PreconditionFailed),
-            (Condition::IfVersion(version), _) if current != Some(version) => {
-                Some(ErrorCode::PreconditionFailed)
-            }
+            _ if !self.is_condition_met(condition, mutation) => Some(ErrorCode::PreconditionFailed),
             (_, Mutation::Relocate(Relocation { version, if_revision, .. })) => {
                 let revision = self.find_record(*version).map(|(_, stored)| stored.revision);
                 (revision != Some(*if_revision)).then_some(ErrorCode::PreconditionFailed)
@@ -308,6 +369,10 @@ impl KeyState {
 }
 
 impl Version {
+    fn get_locations(&self) -> &[Location] {
+        self.content.as_ref().map_or(&[], |content| &content.locations)
+    }
+
     fn is_relocated_by(&self, ImportedVersion { record, is_delete_marker, .. }: &ImportedVersion) -> bool {
         let locations = record.content.locations.clone();
         let relocated = self.content.clone().map(|content| ObjectContent { locations, ..content });

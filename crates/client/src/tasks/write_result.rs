@@ -54,16 +54,23 @@ fn build_output(mutation: &Mutation, version: u64, revision: u64, request_id: Re
 }
 
 fn describe_failed_condition(condition: Condition, mutation: &Mutation, key: &str) -> String {
-    match (condition, mutation) {
-        (_, Mutation::Relocate(relocation)) => {
-            format!(
-                "if_revision is {}, but key {key:?} is absent or has another revision",
-                relocation.if_revision
-            )
+    // The outcome does not tell the causes apart, because a client of version 6 could not decode a new one.
+    const RELOCATION_CAUSE: &str = "locations may name bytes that a relocation released; get the record \
+        again, and put its locations or new ones with if_revision";
+    let condition = match mutation {
+        Mutation::Relocate(relocation) => {
+            Condition::IfRevision { revision: relocation.if_revision, version: None }
         }
-        (Condition::IfVersion(version), _) => {
-            format!("if_version is {version}, but key {key:?} is absent or has another version")
-        }
-        _ => format!("if_absent is set, but key {key:?} exists"),
-    }
+        _ => condition,
+    };
+    let is_put = matches!(mutation, Mutation::Put(_) | Mutation::CompleteUpload(_));
+    let state = match condition {
+        Condition::None if is_put => return format!("key {key:?} was relocated, and {RELOCATION_CAUSE}"),
+        Condition::IfAbsent => return format!("if_absent is set, but key {key:?} exists"),
+        Condition::None | Condition::IfVersion(_) => "is absent or has another version",
+        Condition::IfRevision { .. } => "is absent or has another revision",
+        Condition::IfLatestVersion(_) => "has no version or another latest one",
+    };
+    let message = format!("{condition}, but key {key:?} {state}");
+    if is_put { format!("{message}, or {RELOCATION_CAUSE}") } else { message }
 }

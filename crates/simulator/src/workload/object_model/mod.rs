@@ -136,7 +136,7 @@ impl ModelWorkload {
         if let Ok(Output::Buckets(buckets)) = &mut call.result {
             buckets.retain(|bucket| !BUCKET_NAMES.contains(&&bucket.name[..]));
         }
-        let name = get_bucket_name(&call.operation);
+        let name = call.operation.get_target().get_bucket();
         let Some(index) = self.buckets.iter().position(|bucket| Some(bucket.name) == name) else {
             return Some(call);
         };
@@ -155,19 +155,4 @@ impl ModelWorkload {
     fn resolve_write(&mut self, request_id: &RequestId) {
         self.unresolved_writes.retain(|write| get_request_id(write) != Some(request_id));
     }
-}
-
-fn get_bucket_name(operation: &Operation) -> Option<&str> {
-    Some(match operation {
-        Operation::CreateBucket { bucket, .. }
-        | Operation::DeleteBucket { bucket }
-        | Operation::GetObject { bucket, .. }
-        | Operation::GetVersion { bucket, .. }
-        | Operation::AcknowledgeGarbage { bucket, .. } => bucket,
-        Operation::ListVersions(request) => &request.listing.bucket,
-        Operation::ListUploads(request) => &request.listing.bucket,
-        Operation::ListParts(request) => &request.bucket,
-        Operation::ListGarbage(request) => &request.bucket,
-        _ => &get_request_id(operation)?.bucket,
-    })
 }

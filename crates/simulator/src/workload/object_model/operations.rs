@@ -122,8 +122,14 @@ impl Writer<'_> {
     fn generate_write(&mut self, is_versioned: bool, prefers_empty: bool) -> (Condition, Mutation) {
         let (version, revision) = choose_recent(self.random, &self.known.versions);
         let (upload_id, mut parts) = choose_recent(self.random, &self.known.uploads);
-        let condition = self.random.choose_item(&[Condition::IfAbsent, Condition::IfVersion(version)]);
-        let condition = if self.random.draw_bool(0.15) { condition } else { Condition::None };
+        let condition = self.random.choose_item(&[
+            Condition::IfAbsent,
+            Condition::IfVersion(version),
+            Condition::IfRevision { revision, version: None },
+            Condition::IfRevision { revision, version: Some(version) },
+            Condition::IfLatestVersion(self.known.versions.last().map_or(0, |(version, _)| *version)),
+        ]);
+        let condition = if self.random.draw_bool(0.3) { condition } else { Condition::None };
         let kind_count = if prefers_empty && self.random.draw_bool(0.7) { 5 } else { 24 };
         let mutation = match self.random.draw_index(kind_count) {
             0 => Mutation::AbortUpload { upload_id },

@@ -1,0 +1,106 @@
+//! The bytes that relocations have released from a key, which its record keeps so that no put names them again.
+//!
+//! A relocation keeps the version. A put of locations that were read before it therefore passes `if_version`, and would
+//! restore the old locations and release the new ones. journal/stale-edits.md has the alternatives.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+use zonemeta_protocol::limits::MAX_LOCATION_COUNT;
+use zonemeta_protocol::{Condition, Location};
+use zonemeta_storage::StorageResult;
+
+use crate::extents::{ExtentSet, exclude_retained};
+use crate::record_row::RecordRow;
+
+/// Of fingerprints, and then of volumes. It covers one relocation of the largest record.
+const MAX_ENTRY_COUNT: usize = MAX_LOCATION_COUNT;
+/// The fingerprints that pass to a record which keeps no byte of its predecessor, and may be much smaller.
+const MAX_INHERITED_COUNT: usize = 256;
+/// A collision only refuses a put of the same key, with a blob on the same volume.
+const BLOB_HASH_BYTES: usize = 6;
+
+/// Each variant describes a superset of what the previous one could, so the size limit never admits a put.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum RelocatedBytes {
+    /// The released locations, oldest first, with a hash in place of each blob ID.
+    Fingerprints(Vec<Location>),
+    /// Any bytes on these volumes.
+    Volumes(BTreeSet<u64>),
+    /// Any bytes.
+    Unknown,
+}
+
+impl Default for RelocatedBytes {
+    fn default() -> RelocatedBytes {
+        RelocatedBytes::Fingerprints(Vec::new())
+    }
+}
+
+fn hash_blob_id(location: &Location) -> Location {
+    let hash = xxh3_64(&location.blob_id.0).to_le_bytes();
+    Location { blob_id: hash[..BLOB_HASH_BYTES].into(), ..*location }
+}
+
+impl RelocatedBytes {
+    pub fn add_locations(self, released: &[Location]) -> RelocatedBytes {
+        match self {
+            Self::Fingerprints(mut fingerprints) => {
+                fingerprints.extend(released.iter().map(hash_blob_id));
+                if fingerprints.len() > MAX_ENTRY_COUNT {
+                    return Self::Volumes(BTreeSet::new()).add_locations(&fingerprints);
+                }
+                Self::Fingerprints(fingerprints)
+            }
+            Self::Volumes(mut volume_ids) => {
+                volume_ids.extend(released.iter().map(|location| location.volume_id));
+                if volume_ids.len() > MAX_ENTRY_COUNT { Self::Unknown } else { Self::Volumes(volume_ids) }
+            }
+            Self::Unknown => Self::Unknown,
+        }
+    }
+}
+
+impl RecordRow<'_> {
+    /// Whether a put of `locations` over this record, whose `condition` holds, may undo a relocation. The bytes that
+    /// the record references never count, so a put of what a get has just returned succeeds.
+    pub(crate) fn may_undo_relocation(
+        &self,
+        locations: &[Location],
+        condition: Condition,
+    ) -> StorageResult<bool> {
+        let Some(relocated) = self.decode_relocated_bytes()? else { return Ok(false) };
+        let mut added = locations.to_vec();
+        exclude_retained(&mut added, &self.packed.decode_locations()?);
+        Ok(match relocated {
+            RelocatedBytes::Fingerprints(fingerprints) => {
+                let extents = ExtentSet::from_iter(&fingerprints);
+                added.iter().any(|location| extents.overlaps_location(&hash_blob_id(location)))
+            }
+            // The other variants also cover new bytes, which a caller who has read this revision may write.
+            _ if matches!(condition, Condition::IfRevision { .. }) => false,
+            RelocatedBytes::Volumes(volume_ids) => {
+                added.iter().any(|location| volume_ids.contains(&location.volume_id))
+            }
+            RelocatedBytes::Unknown => !added.is_empty(),
+        })
+    }
+
+    /// Returns what the record with `locations` that supersedes this one must keep.
+    pub(crate) fn find_inherited_bytes(
+        &self,
+        locations: &[Location],
+    ) -> StorageResult<Option<RelocatedBytes>> {
+        let Some(relocated) = self.decode_relocated_bytes()? else { return Ok(None) };
+        let extents = ExtentSet::from_iter(&self.packed.decode_locations()?);
+        Ok(match relocated {
+            _ if locations.iter().any(|location| extents.overlaps_location(location)) => Some(relocated),
+            RelocatedBytes::Fingerprints(mut fingerprints) => {
+                fingerprints.drain(..fingerprints.len().saturating_sub(MAX_INHERITED_COUNT));
+                Some(RelocatedBytes::Fingerprints(fingerprints))
+            }
+            RelocatedBytes::Volumes(_) | RelocatedBytes::Unknown => None,
+        })
+    }
+}
