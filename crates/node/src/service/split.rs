@@ -68,25 +68,30 @@ impl Service {
         replica: &mut Replica,
         effect_buffer: &mut EffectBuffer,
     ) {
-        while let Some(request) = self.split_requests.pop_front() {
+        while let Some(request) =
+            self.split_requests.pop_front_if(|_| !replica.are_standbys_leaving_for_split(context))
+        {
             let SplitRequest { reply_id, generation, child_id, .. } = request;
             match (replica.check_split(context, generation, child_id, request.start.as_ref()), &request.start)
             {
                 (Err(reason), _) => {
+                    replica.resume_standbys();
                     self.machine_effects.responses.push((reply_id, Err(Rejection::InvalidArgument(reason))));
                     continue;
                 }
                 (Ok(true), Some(start)) => {
-                    if !self.call_machine(context, replica, effect_buffer, |machine, machine_context| {
-                        machine.prepare_split(machine_context, start)
-                    }) {
+                    if !replica.remove_standbys_for_split(context)
+                        || !self.call_machine(context, replica, effect_buffer, |machine, machine_context| {
+                            machine.prepare_split(machine_context, start)
+                        })
+                    {
                         return self.split_requests.push_front(request);
                     }
                     self.propose_changes(context, replica, effect_buffer);
                     let log_index = replica.propose_split(child_id, start.clone());
                     self.proposed_split = Some(ProposedSplit { log_index, start: start.clone() });
                 }
-                (Ok(_), _) => {}
+                (Ok(_), _) => replica.resume_standbys(),
             }
             let log_index = self.proposed_split.as_ref().map_or(0, |split| split.log_index);
             self.replica_requests.push((log_index, reply_id, build_descriptor_reply));

@@ -112,6 +112,14 @@ fn add_standbys_while_a_wiped_voter_is_rebuilt() {
     assert_recovery_without_standbys(&mut cluster);
 }
 
+#[test]
+fn give_up_no_standbys_for_a_split() {
+    let Zones { mut cluster, neighbors, .. } = start_with_failed_voter(|_| ());
+    let leader = cluster.wait_for_leader(SHARD);
+    cluster.submit_split(leader);
+    cluster.assert_throughout(2 * SECOND, "the standbys stay", |c| list_standbys(c) == neighbors);
+}
+
 /// In a zone of three nodes, every target of the rebuild has a standby.
 #[test]
 fn keep_standbys_until_the_voter_is_rebuilt_on_the_node_of_one() {

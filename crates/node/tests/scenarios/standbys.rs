@@ -225,6 +225,41 @@ fn rebuild_wiped_survivor_that_hears_from_its_leader_late() {
 }
 
 #[test]
+fn split_during_outage_and_protect_both_halves_again() {
+    let Outage { mut cluster, leader, .. } =
+        start_with_standbys(|settings| settings.replication.standby_delay = 15 * SECOND);
+    cluster.put_values_on_both_sides(1);
+    cluster.submit_split(leader);
+    cluster.run_for(SECOND);
+    cluster[leader].power_off();
+    cluster.put_value(CHILD, UPPER_KEY, 2);
+    cluster.put_value(SHARD, LOWER_KEY, 2);
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn refuse_split_that_would_commit_on_standbys() {
+    let Outage { mut cluster, leader, follower, .. } = start_with_standbys(|_| ());
+    cluster[follower].power_off();
+    cluster.run_for(SECOND);
+    cluster.submit_split(leader);
+    cluster
+        .assert_throughout(3 * SECOND, "the shard has no child", |c| c.find_replica(leader, CHILD).is_none());
+    assert_writable_within(&mut cluster, SECOND, 2);
+}
+
+/// The follower still counts as live when the request arrives.
+#[test]
+fn stay_writable_if_a_split_is_requested_just_after_the_second_failure() {
+    let Outage { mut cluster, leader, follower, .. } = start_with_standbys(|_| ());
+    cluster[follower].power_off();
+    cluster.run_for(200 * MILLISECOND);
+    cluster.submit_split(leader);
+    cluster.run_for(SECOND);
+    assert_writable_within(&mut cluster, SECOND, 2);
+}
+
+#[test]
 fn replace_lost_standby() {
     let Outage { mut cluster, follower, standbys, .. } = start_with_standbys(|_| ());
     let added = cluster.add_node(follower);

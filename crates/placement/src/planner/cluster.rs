@@ -12,6 +12,10 @@ use crate::{NodeHealth, NodeState, PlannerInput, PlannerSettings, Voters, ZONE_C
 
 /// After a zone returns, rates include the clients' backlog and disks are busy with catch-up.
 pub const ZONE_SETTLING_DELAY: Duration = Duration::from_secs(30);
+/// After a zone's loss, rates include the clients' backlog.
+const FAILOVER_SETTLING_DELAY: Duration = Duration::from_secs(10);
+/// Widens the tolerated ranges while a zone is lost, because the survivors have little capacity to spare for changes.
+const OUTAGE_TOLERANCE: f64 = 0.2;
 /// With more nodes than this unmeasured, the mean load is unknown too.
 const MAX_UNMEASURED_NODE_SHARE: f64 = 0.25;
 /// Widens the tolerated ranges of an idle cluster, so that a pause in traffic does not undo its placement.
@@ -29,6 +33,8 @@ pub struct Node {
     core_weight: f64,
     /// Whether its replicas must move.
     pub is_leaving: bool,
+    /// Whether it is down, like every node of its zone that has a voter.
+    is_lost_with_zone: bool,
     /// False if it holds a shard that has a quorum but no measurement, such as half of a hot shard.
     pub is_measured: bool,
     /// The shards that have a voter here once pending moves are complete.
@@ -55,9 +61,9 @@ impl Node {
         self.state.mode == NodeMode::Drained
     }
 
-    /// Whether it has a share of the cluster's load. A short outage does not change that.
+    /// Whether it has a share of the cluster's load. Neither a short outage nor that of its zone changes that.
     pub fn is_active(&self) -> bool {
-        !self.is_drained() && !self.is_leaving
+        self.state.mode == NodeMode::Active && (!self.is_leaving || self.is_lost_with_zone)
     }
 
     pub fn is_available(&self) -> bool {
@@ -115,6 +121,8 @@ pub struct Cluster<'a> {
     pub settings: PlannerSettings,
     pub nodes: Vec<Node>,
     pub zones: Vec<Vec<usize>>,
+    /// The zone whose voters have all been down for [`FAILOVER_SETTLING_DELAY`].
+    pub lost_zone: Option<usize>,
     /// The controller group, then the object shards.
     pub shards: Vec<Shard<'a>>,
     /// The mean work of an active node, padding included.
@@ -136,6 +144,7 @@ impl<'a> Cluster<'a> {
             settings: input.settings,
             nodes: build_nodes(input, &zones),
             zones,
+            lost_zone: None,
             shards: Vec::with_capacity(input.map.shards.len() + 1),
             mean_node_work: 0.0,
             padding_share: 0.0,
@@ -144,12 +153,29 @@ impl<'a> Cluster<'a> {
             let load = input.loads.get(&descriptor.id).copied().filter(|_| descriptor.generation > 0);
             cluster.add_shard(descriptor, load);
         }
+        cluster.mark_lost_zone();
         for shard in &mut cluster.shards {
+            let is_settled = |node: &Node| node.is_live() && !node.is_leaving || node.is_lost_with_zone;
+            shard.is_stable = shard.load.is_some()
+                && !shard.is_controller()
+                && shard.descriptor.pending_move.is_none()
+                && shard.voters.iter().all(|&node| is_settled(&cluster.nodes[node]));
             shard.can_rebalance =
                 shard.is_stable && shard.voters.iter().all(|&node| cluster.nodes[node].is_measured);
         }
         cluster.pad_work();
         Some(cluster)
+    }
+
+    fn mark_lost_zone(&mut self) {
+        self.lost_zone = self.zones.iter().position(|zone| {
+            let mut holders =
+                zone.iter().map(|&node| &self.nodes[node]).filter(|node| !node.shards.is_empty());
+            holders.all(|node| node.is_down_for(FAILOVER_SETTLING_DELAY))
+        });
+        for node in &mut self.nodes {
+            node.is_lost_with_zone = Some(node.zone) == self.lost_zone && !node.shards.is_empty();
+        }
     }
 
     pub fn find_node(&self, node_id: NodeId) -> Option<usize> {
@@ -186,10 +212,6 @@ impl<'a> Cluster<'a> {
         let sender =
             live_voters.next().filter(|_| rates.standby_nodes.is_some() || live_voters.next().is_some());
         let is_controller = descriptor.id == ShardId::CONTROLLER;
-        let is_stable = load.is_some()
-            && !is_controller
-            && descriptor.pending_move.is_none()
-            && voters.iter().all(|&node| self.nodes[node].is_live() && !self.nodes[node].is_leaving);
         if load.is_none() && !is_controller && sender.is_some() {
             future_voters.iter().for_each(|&node| self.nodes[node].is_measured = false);
         }
@@ -201,7 +223,7 @@ impl<'a> Cluster<'a> {
             leader_work,
             replica_work,
             sender,
-            is_stable,
+            is_stable: false,
             can_rebalance: false,
         });
     }
@@ -220,9 +242,10 @@ impl<'a> Cluster<'a> {
         }
     }
 
-    /// Returns the extra tolerance for padded work. One shard is a larger part of a slow node's share.
-    pub fn compute_idle_margin(&self, node: usize) -> f64 {
-        IDLE_TOLERANCE * self.padding_share / self.nodes[node].core_weight
+    /// Returns the extra tolerance for an outage or for padded work. One shard is a larger part of a slow node's share.
+    pub fn compute_extra_tolerance(&self, node: usize) -> f64 {
+        let idle_tolerance = IDLE_TOLERANCE * self.padding_share / self.nodes[node].core_weight;
+        idle_tolerance + if self.lost_zone.is_some() { OUTAGE_TOLERANCE } else { 0.0 }
     }
 
     pub fn iter_standbys(&self, shard: &Shard) -> impl Iterator<Item = usize> {
@@ -248,12 +271,16 @@ impl<'a> Cluster<'a> {
     pub fn can_rebalance(&self) -> bool {
         let is_zone_down =
             |zone: &Vec<usize>| self.is_majority(zone, |node| !node.is_live_for(ZONE_SETTLING_DELAY));
-        let all_nodes = self.zones.concat();
+        let mut surviving_zones = self.zones.clone();
+        if let Some(zone) = self.lost_zone {
+            surviving_zones.remove(zone);
+        }
         let unmeasured_count = self.nodes.iter().filter(|node| !node.is_measured).count();
         let is_lagging = |shard: &&Shard| shard.load.is_some_and(|load| !load.are_voters_caught_up);
-        !self.zones.iter().any(is_zone_down)
-            && 2 * self.shards.iter().filter(is_lagging).count() <= self.shards.len()
-            && !self.is_majority(&all_nodes, |node| node.state.is_overloaded)
+        !surviving_zones.iter().any(is_zone_down)
+            && (self.lost_zone.is_some()
+                || 2 * self.shards.iter().filter(is_lagging).count() <= self.shards.len())
+            && !self.is_majority(&surviving_zones.concat(), |node| node.state.is_overloaded)
             && unmeasured_count as f64 <= MAX_UNMEASURED_NODE_SHARE * self.nodes.len() as f64
     }
 
@@ -283,6 +310,7 @@ fn build_nodes(input: &PlannerInput, zones: &[Vec<usize>]) -> Vec<Node> {
             cores: core_count * core_weight,
             core_weight,
             is_leaving: false,
+            is_lost_with_zone: false,
             is_measured: true,
             shards: Vec::new(),
         };

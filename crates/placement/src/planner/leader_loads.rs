@@ -144,7 +144,7 @@ impl<'a> LeaderLoads<'a> {
     }
 
     fn widen_range(&self, node: usize, (low, high): (f64, f64)) -> (f64, f64) {
-        let margin = self.cluster.compute_idle_margin(node);
+        let margin = self.cluster.compute_extra_tolerance(node);
         (low - margin, high + margin)
     }
 

@@ -132,7 +132,12 @@ impl<'a> Search<'a> {
         has_target_reason: bool,
     ) -> Option<Candidate> {
         let (shard, replicas) = (&self.cluster.shards[shard_index], self.replicas);
-        if !self.plan.can_send(shard_index) || !shard.can_rebalance || shard.descriptor.extra_copy.is_some() {
+        // During an outage, a move must take no node that the standbys need. Afterwards, an extra copy is about to go.
+        let is_settled = match self.cluster.lost_zone {
+            Some(_) => shard.has_standbys(),
+            None => shard.descriptor.extra_copy.is_none(),
+        };
+        if !self.plan.can_send(shard_index) || !shard.can_rebalance || !is_settled {
             return None;
         }
         let is_reason_valid = |reason: &ChangeReason| {
@@ -148,6 +153,8 @@ impl<'a> Search<'a> {
             let min_gain = best.as_ref().map_or(0.0, |best| best.gain);
             if let Some(reason) = self.target_reasons[target].or(source_reason)
                 && self.cluster.nodes[target].is_measured
+                && shard.descriptor.extra_copy != Some(self.cluster.nodes[target].id)
+                && self.cluster.iter_standbys(shard).all(|standby| standby != target)
                 && source_gain + replicas.compute_max_target_gain(shard, target) > min_gain
                 && !replicas.peers.exceeds_limit(shard.voters, source, target)
             {

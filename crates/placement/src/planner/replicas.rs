@@ -207,7 +207,7 @@ impl<'a> Replicas<'a> {
     }
 
     pub fn is_above_range(&self, node: usize, index: usize) -> bool {
-        let margin = if index == WORK { self.cluster.compute_idle_margin(node) } else { 0.0 };
+        let margin = if index == WORK { self.cluster.compute_extra_tolerance(node) } else { 0.0 };
         self.get_deviation(node, index) > TOLERATED_RANGES[index].1 + margin
     }
 
@@ -216,7 +216,7 @@ impl<'a> Replicas<'a> {
     }
 
     pub fn is_hotspot(&self, node: usize) -> bool {
-        self.get_deviation(node, WORK) > HOTSPOT_DEVIATION + self.cluster.compute_idle_margin(node)
+        self.get_deviation(node, WORK) > HOTSPOT_DEVIATION + self.cluster.compute_extra_tolerance(node)
     }
 
     /// Whether the node holds too much work, and replicas are leaving it.

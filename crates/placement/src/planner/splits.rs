@@ -22,9 +22,10 @@ pub fn split_by_size(cluster: &Cluster, plan: &mut Plan) {
         let size_bytes = shard.get_size_bytes();
         if size_bytes > max_size_bytes
             && !shard.is_controller()
-            && !shard.has_standbys()
+            && (!shard.has_standbys() || shard.is_stable)
             && shard.descriptor.pending_move.is_none()
-            && (shard.is_stable || size_bytes / 2 > max_size_bytes && shard.has_quorum())
+            && (shard.is_stable && cluster.lost_zone.is_none()
+                || size_bytes / 2 > max_size_bytes && shard.has_quorum())
         {
             plan.add_action(
                 shard_index,

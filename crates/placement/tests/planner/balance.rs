@@ -199,6 +199,34 @@ fn wait_while_measurements_mislead() {
 }
 
 #[test]
+fn spread_a_hot_shard_over_the_survivors_of_a_lost_zone() {
+    // The longer outages have passed the repair delays of a node and of a zone.
+    for outage_round_count in [0, 400, 1_000] {
+        let mut model = Model::new([4; 3], 16, 3);
+        model.has_standbys = true;
+        model.stop_nodes(&model.list_zone(0));
+        model.run_rounds(outage_round_count);
+        model.shards[1].operation_rate = 45_000.0;
+        model.run_until_still(200);
+        let mut leader_rates = std::collections::BTreeMap::<_, f64>::new();
+        for shard in &model.input.map.shards {
+            let leader = shard.nodes.iter().find(|&&id| model.is_live(id)).unwrap();
+            *leader_rates.entry(leader).or_default() += model.shards[shard.id.0 as usize].operation_rate;
+        }
+        assert!(leader_rates.values().all(|&rate| rate < 15_000.0), "{outage_round_count}: {leader_rates:?}");
+    }
+}
+
+#[test]
+fn change_nothing_in_a_balanced_cluster_that_loses_a_zone() {
+    let mut model = build_skewed_model([6; 3], 8);
+    model.run_until_still(100);
+    model.has_standbys = true;
+    model.stop_nodes(&model.list_zone(0));
+    assert_eq!(model.run_rounds(600), 0);
+}
+
+#[test]
 fn ignore_a_short_outage() {
     let mut model = build_skewed_model([6; 3], 8);
     model.noise = 0.0;

@@ -139,7 +139,7 @@ impl Replica {
         voter.role == Role::Outgoing || (is_source && (!is_leader || is_replaceable()))
     }
 
-    /// Whether each node of the descriptor has at most one replica, no voter is being replaced, and there is no standby.
+    /// Whether each node of the descriptor has at most one replica, and no voter is being replaced.
     pub fn is_membership_settled(&self) -> bool {
         let ReplicaHeader { descriptor, membership, .. } = &self.header;
         let is_settled = |member: &Member| {
@@ -148,7 +148,6 @@ impl Replica {
         };
         descriptor.pending_move.is_none()
             && membership.promotion.is_none()
-            && membership.standbys.is_empty()
             && membership.members.iter().all(is_settled)
     }
 

@@ -96,12 +96,17 @@ impl Replica {
         }
         let is_inside =
             start.is_none_or(|start| descriptor.range.start < *start && *start < descriptor.range.end);
-        Ok(is_inside && !self.has_granted_tail() && self.is_membership_settled())
+        Ok(is_inside
+            && !self.has_granted_tail()
+            && self.is_membership_settled()
+            && self.can_split_without_standbys(context))
     }
 
-    /// Requires [`Replica::check_split`] to allow it. From now on, the caller serves nothing at or above `start`
+    /// Requires [`Replica::check_split`] and [`Replica::remove_standbys_for_split`] to allow it.
+    /// From now on, the caller serves nothing at or above `start`
     /// (safety rule 4), and proposes no row changes until the returned index is applied.
     pub fn propose_split(&mut self, child_id: ShardId, start: Position) -> u64 {
+        self.resume_standbys();
         self.propose_command(&Command::Split { child_id, start })
     }
 

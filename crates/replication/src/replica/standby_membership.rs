@@ -1,11 +1,16 @@
 //! When a leader adds and removes [standbys](crate::standby). The controller plays no part, so its own shard is
 //! protected like any other.
 
+use std::time::Duration;
+
 use super::Replica;
 use super::standby_placement::Placement;
 use crate::ReplicaContext;
 use crate::membership::{Member, MembershipChange};
 use crate::quorum::{SharedVote, StandbyPhase};
+
+/// The longest that a split which is not proposed yet keeps its shard from adding standbys.
+const SPLIT_PAUSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Replica {
     pub(super) fn is_voter_current(&self, context: &ReplicaContext, voter: &Member) -> bool {
@@ -57,12 +62,47 @@ impl Replica {
             || Self::find_replacement_disk(context, standby).is_some()
     }
 
+    /// A split that committed on standbys would leave the child's rows in one zone, so they leave first, and both halves
+    /// add new ones. Only a zone's outage is worth that interval without protection: a single node is soon rebuilt.
+    pub(super) fn can_split_without_standbys(&self, context: &ReplicaContext) -> bool {
+        let membership = &self.header.membership;
+        membership.get_shared_vote().is_none_or(|vote| {
+            !self.is_in_absent_zone(context, membership.standbys[0].id.get_node_id())
+                && self.are_other_voters_reliable(context, vote.absent)
+        })
+    }
+
+    /// Requires [`Replica::check_split`] to allow it. Returns whether the shard has no standbys.
+    pub fn remove_standbys_for_split(&mut self, context: &ReplicaContext) -> bool {
+        let has_standbys = !self.header.membership.standbys.is_empty();
+        if has_standbys {
+            self.get_standby_search_mut().paused_until = context.now.monotonic + SPLIT_PAUSE_TIMEOUT;
+        }
+        !has_standbys
+    }
+
+    pub fn are_standbys_leaving_for_split(&self, context: &ReplicaContext) -> bool {
+        self.are_standbys_paused(context) && !self.header.membership.standbys.is_empty()
+    }
+
+    /// Call once a split is proposed or refused.
+    pub fn resume_standbys(&mut self) {
+        self.get_standby_search_mut().paused_until = Default::default();
+    }
+
+    fn are_standbys_paused(&self, context: &ReplicaContext) -> bool {
+        self.leadership
+            .as_ref()
+            .is_some_and(|leadership| context.now.monotonic < leadership.standby_search.paused_until)
+    }
+
     /// Both standbys leave to replace one. Every change of standbys thereby commits an entry on two voters, and a
     /// new standby can skip to it.
     pub(super) fn plan_standby_change(&self, context: &ReplicaContext) -> Option<MembershipChange> {
         let membership = &self.header.membership;
         let Some(SharedVote { absent, phase }) = membership.get_shared_vote() else {
-            let Placement { absent, nodes } = self.find_placement()?;
+            let Placement { absent, nodes } =
+                self.find_placement().filter(|_| !self.are_standbys_paused(context))?;
             return Some(MembershipChange::AddStandbys { absent, nodes });
         };
         let has_returned =
@@ -79,7 +119,8 @@ impl Replica {
             }
             StandbyPhase::Joining => Some(StandbyPhase::Voting),
             StandbyPhase::Voting => {
-                let should_leave = !are_useful || self.has_better_placement(context);
+                let should_leave =
+                    !are_useful || self.has_better_placement(context) || self.are_standbys_paused(context);
                 (should_leave && self.can_standbys_leave(context)).then_some(StandbyPhase::Leaving)
             }
             StandbyPhase::Leaving => Some(StandbyPhase::Retired),

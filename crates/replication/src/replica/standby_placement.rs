@@ -9,6 +9,7 @@ use zonemeta_protocol::{DiskId, MonotonicTime, NodeId};
 
 use super::Replica;
 use super::standby_timers::MIN_REPLACEMENT_DELAY;
+use super::status::SUSPICION_TIMEOUT;
 use crate::membership::Member;
 use crate::quorum::StandbyPhase;
 use crate::standby::ZoneSearch;
@@ -30,6 +31,8 @@ pub(super) struct StandbySearch {
     placement: Option<Placement>,
     /// When each node last answered as full for a standby that did not vote yet.
     refused_at: BTreeMap<NodeId, MonotonicTime>,
+    /// Until then, a split needs the shard without standbys.
+    pub paused_until: MonotonicTime,
 }
 
 /// The lower rank is preferred. Fields are compared in order.
@@ -61,7 +64,7 @@ impl Replica {
         })
     }
 
-    fn get_standby_search_mut(&mut self) -> &mut StandbySearch {
+    pub(super) fn get_standby_search_mut(&mut self) -> &mut StandbySearch {
         &mut self.leadership.as_mut().expect("only a leader searches for standbys").standby_search
     }
 
@@ -202,8 +205,20 @@ impl Replica {
             || has_fault() && self.is_in_absent_zone(context, standby.id.get_node_id())
     }
 
-    /// Whether the standbys should leave for nodes that the search has found. The shard has none in between, so both
-    /// other voters must be reliable.
+    /// Whether no voter but `absent` is likely to fail or stop while the standbys leave and others join.
+    pub(super) fn are_other_voters_reliable(&self, context: &ReplicaContext, absent: ReplicaId) -> bool {
+        let is_reliable = |voter: &Member| {
+            let peer = context.view.find_peer(voter.id.get_node_id());
+            peer.is_none_or(|peer| context.now.monotonic - peer.heard_at < SUSPICION_TIMEOUT)
+                && self.measure_absence(context, voter).is_none()
+                && self.is_voter_loss_free(context, voter)
+                && self.is_voter_current(context, voter)
+        };
+        !context.view.is_draining
+            && self.header.membership.iter_voters().all(|voter| voter.id == absent || is_reliable(voter))
+    }
+
+    /// Whether the standbys should leave for nodes that the search has found.
     pub(super) fn has_better_placement(&self, context: &ReplicaContext) -> bool {
         let Some((Placement { absent, nodes }, present_nodes)) =
             self.find_placement().zip(self.find_standby_nodes())
@@ -211,17 +226,13 @@ impl Replica {
             return false;
         };
         let (membership, node_ids) = (&self.header.membership, nodes.map(|(node_id, _)| node_id));
-        let is_reliable = |voter: &Member| {
-            self.measure_absence(context, voter).is_none() && self.is_voter_loss_free(context, voter)
-        };
         // The nodes of a returning zone start at different times.
         let is_stable = |node_id| {
             let healthy_since = context.view.find_peer(node_id).and_then(|peer| peer.healthy_since);
             healthy_since
                 .is_some_and(|time| context.now.monotonic - time >= context.get_standby_replacement_delay())
         };
-        !context.view.is_draining
-            && membership.iter_voters().all(|voter| voter.id == absent || is_reliable(voter))
+        self.are_other_voters_reliable(context, absent)
             && (membership.standbys.iter().any(|standby| self.is_standby_impaired(context, standby))
                 || node_ids.into_iter().all(is_stable)
                     && self.rank_placement(context, absent, node_ids)

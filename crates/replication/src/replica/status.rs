@@ -10,7 +10,7 @@ use crate::membership::{Member, Membership, Role};
 use crate::{MedianClock, ReplicaContext};
 
 /// A leader's node that has been silent for three heartbeats has probably failed.
-const SUSPICION_TIMEOUT: Duration = Duration::from_millis(150);
+pub(super) const SUSPICION_TIMEOUT: Duration = Duration::from_millis(150);
 /// See [`Replica::find_relaying_standby`].
 const MIN_VOTER_SILENCE: Duration = Duration::from_secs(3);
 
