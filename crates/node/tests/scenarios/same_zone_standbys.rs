@@ -83,6 +83,18 @@ fn replace_standby_before_the_graceful_stop_of_its_node_ends() {
 }
 
 #[test]
+fn promote_no_learner_on_a_stopping_node() {
+    let Zones { mut cluster, others, .. } = start_zones(|_| ());
+    let target = cluster.add_node(others[0]);
+    cluster.network.hold_packets(move |header| header.from == target && header.kind == Kind::Arbitration);
+    start_move(&mut cluster, SHARD, others[0], target);
+    cluster[target].start_drain();
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.get_applied_index(target) >= 30, "the learner has not caught up");
+    assert_survival_of_zone_loss(&mut cluster, &[target, others[1]]);
+}
+
+#[test]
 fn wait_for_no_standbys_if_the_whole_zone_stops() {
     let Zones { mut cluster, voter, neighbors: [first, second], .. } = start_zones(|_| ());
     let duration = stop_gracefully(&mut cluster, &[voter, first, second]);

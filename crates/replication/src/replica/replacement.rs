@@ -76,7 +76,10 @@ impl Replica {
             let has_space = Self::find_live_member(context, learner)
                 .is_some_and(|peer| peer.disk.fullness == DiskFullness::Available);
             let may_be_empty = is_disk_lost && has_space && membership.iter_voters().all(is_reachable);
+            // A stopping node waits for standbys only for the voters that it knows of.
+            let is_staying = Self::find_live_member(context, learner).is_some_and(|peer| !peer.is_draining);
             voter.id != local_id
+                && is_staying
                 && (may_be_empty
                     || self.is_caught_up(learner.id) && self.is_follower_bound(context, learner.id))
                 && !self.must_standbys_leave_first(context, learner)
