@@ -42,6 +42,7 @@ impl World {
             ..ClusterSettings::default()
         };
         let scenario = Scenario {
+            upgrade_time: None,
             node_count,
             initial_node_count: node_count,
             standby_delay: 15 * SECOND,

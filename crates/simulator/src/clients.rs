@@ -282,7 +282,7 @@ impl World {
         let send_packet = || self.network.draw_delivery_time(link, time, &mut self.random);
         match requests.write_message(time, DelayClass::from_request(&request), is_concurrent, send_packet) {
             Some(time) => {
-                let message = Message::Request { connection_index, request };
+                let message = Message::Request { connection_index, request: self.transcode_request(request) };
                 self.queue.schedule_at(time, Event::Message { node, message });
             }
             None => self.schedule_retransmission(client, ClientEvent::Send(id, request)),
@@ -311,6 +311,7 @@ impl World {
 
     pub fn send_response(&mut self, connection_index: usize, response: Response) {
         self.clients.connections[connection_index].unanswered_count -= 1;
+        let response = self.transcode_response(response);
         self.transmit_response(connection_index, response);
     }
 

@@ -33,6 +33,7 @@ mod scenario;
 mod second_failure;
 mod threads;
 mod time;
+mod upgrade;
 mod waits;
 mod workload;
 mod world;

@@ -6,12 +6,13 @@ use zonemeta_client::Options;
 use zonemeta_node::{ConnectionId, Input};
 use zonemeta_protocol::{
     ClusterChange, Error, ErrorCode, NodeId, NodeMode, Output, PlacementRequest, PlacementResponse, Request,
-    RequestBody,
+    RequestBody, WIRE_VERSION,
 };
 
 use crate::clients::Caller;
 use crate::process::StopKind;
 use crate::scenario::{Scenario, describe_node, get_zone};
+use crate::time::{Nanos, SECOND};
 use crate::world::{CheckResult, World, get_node_id};
 
 /// What the operator has requested for a node.
@@ -31,9 +32,11 @@ pub struct Operator {
     registered_versions: Vec<Option<u64>>,
     /// Sent in order, each until it succeeds.
     changes: VecDeque<ClusterChange>,
-    /// That of the next change, which is also its token. `None` while it must be read.
+    /// That of the next change. `None` while it must be read.
     change_count: Option<u64>,
     is_waiting: bool,
+    /// When the next attempt to raise the cluster version is due.
+    upgrade_at: Option<Nanos>,
     failure: Option<String>,
     pub split_count: u64,
 }
@@ -47,6 +50,7 @@ impl Operator {
             registered_versions: vec![None; scenario.node_count],
             change_count: Some(0),
             is_waiting: false,
+            upgrade_at: scenario.upgrade_time,
             failure: None,
             split_count: 0,
         }
@@ -61,7 +65,8 @@ impl Operator {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.changes.is_empty() && !self.roles.contains(&Role::Decommissioning)
+        self.changes.iter().all(|change| matches!(change, ClusterChange::SetVersion(_)))
+            && !self.roles.contains(&Role::Decommissioning)
     }
 
     pub fn describe_state(&self) -> String {
@@ -70,6 +75,14 @@ impl Operator {
 
     pub fn handle_result(&mut self, result: Result<Output, Error>) {
         self.is_waiting = false;
+        // An upgrade needs every node, so a failed one must not hold back the other changes.
+        if matches!(self.changes.front(), Some(ClusterChange::SetVersion(_))) {
+            match &result {
+                Ok(Output::Reply(reply)) if reply.get_placement_status().is_some() => self.upgrade_at = None,
+                Ok(_) => {}
+                Err(_) => return drop(self.changes.pop_front()),
+            }
+        }
         match result {
             Ok(Output::Reply(reply)) => match reply.get_placement_response() {
                 Some(PlacementResponse::Status(_)) => {
@@ -154,11 +167,17 @@ impl World {
 
     /// Sends the next change, and switches off a decommissioned node as soon as any map reports it as removed.
     pub fn run_operator(&mut self) -> CheckResult {
+        let time = self.get_time();
+        if self.operator.changes.is_empty() && self.operator.upgrade_at.is_some_and(|due_at| due_at <= time) {
+            self.activity.add_count("upgrade_attempts", 1);
+            self.operator.upgrade_at = Some(time + SECOND);
+            self.operator.changes.push_back(ClusterChange::SetVersion(WIRE_VERSION));
+        }
         if let Some(change) = self.operator.changes.front().filter(|_| !self.operator.is_waiting) {
             tracing::info!("requesting {change:?}");
             let build_request = |change_count| PlacementRequest::ChangeClusterOnce {
                 change_count,
-                token: change_count,
+                token: change_count << 1 | u64::from(matches!(change, ClusterChange::SetVersion(_))),
                 change: change.clone(),
             };
             let operation =

@@ -45,6 +45,8 @@ pub struct Scenario {
     /// Between two random changes to shards.
     pub reconfiguration_interval: Option<Nanos>,
     pub cluster_settings: ClusterSettings,
+    /// If set, the cluster starts at the previous version, and the operator tries to raise it from this time on.
+    pub upgrade_time: Option<Nanos>,
     /// A random subset, because one kind of fault can mask the bugs that another would expose.
     pub faults: Vec<&'static Fault>,
     /// Only this zone's wall clocks are arbitrarily wrong, so the median of a shard's voters is not.
@@ -120,6 +122,7 @@ impl Scenario {
                 max_copies_per_node: Some(random.choose_item(&[2, 16])),
                 ..ClusterSettings::default()
             },
+            upgrade_time: crate::upgrade::draw_upgrade_time(random),
             faults,
             wrong_clock_zone: random.draw_index(ZONE_COUNT),
             // Only a larger cluster can survive a second failure.
@@ -158,6 +161,9 @@ impl Scenario {
         let is_listed = |other: &usize| is_bootstrapped || *other < self.initial_node_count || *other == node;
         let nodes = (0..self.node_count).filter(is_listed).map(describe_node).collect();
         let mut settings = NodeSettings::new(get_node_id(node), nodes, DATA_DIRECTORY.into());
+        if self.upgrade_time.is_some() {
+            settings.initial_cluster_version = zonemeta_protocol::MIN_WIRE_VERSION;
+        }
         settings.shards_per_node = self.shards_per_node;
         settings.initial_map = self.initial_map.clone();
         if self.has_default_tunables {

@@ -180,6 +180,7 @@ pub mod tests {
     pub fn start_cluster(final_outage_zone: Option<usize>) -> World {
         let mut random = Random::new(0);
         let scenario = Scenario {
+            upgrade_time: None,
             node_count: 6,
             initial_node_count: 6,
             faults_start_time: 0,

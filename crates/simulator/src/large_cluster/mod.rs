@@ -127,6 +127,7 @@ impl LargeCluster {
             map = precompute::balance_map(map, &key_rates, &core_speeds)?;
         }
         let scenario = Scenario {
+            upgrade_time: None,
             initial_node_count: options.node_count,
             initial_map: options.is_precomputed.then(|| Arc::new(map.clone())),
             node_count: options.node_count,
