@@ -111,6 +111,7 @@ impl WorkerAssignment {
             | RequestBody::Retired
             | RequestBody::GetOutageId { .. }
             | RequestBody::WaiveOutage { .. }
+            | RequestBody::Bootstrap(_)
             | RequestBody::GetClusterVersion
             | RequestBody::AnnounceNodes(_)
             | RequestBody::GetCachedBucket { .. } => 0,

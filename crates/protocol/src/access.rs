@@ -47,6 +47,7 @@ impl RequestBody {
             | RequestBody::RecoverReplicaWithDeletions(..)
             | RequestBody::RecoverOldRows(_)
             | RequestBody::AnnounceNodes(_)
+            | RequestBody::Bootstrap(_)
             | RequestBody::Retired
             | RequestBody::WaiveOutage { .. } => Access::Administer,
             RequestBody::ExchangeRegistry(_) => Access::Coordinate,

@@ -5,6 +5,7 @@
 
 mod access;
 mod administration;
+mod bootstrap;
 mod bucket_compatibility;
 mod bucket_descriptor;
 mod bucket_settings;
@@ -46,6 +47,7 @@ mod write_pacer;
 
 pub use access::Access;
 pub use administration::*;
+pub use bootstrap::BootstrapRequest;
 pub use bucket_compatibility::PROBE_ATTEMPT;
 pub use bucket_descriptor::*;
 pub use bucket_settings::*;

@@ -84,6 +84,8 @@ pub enum RequestBody {
     /// Returns `Map`: the receiver's registry, which gets these nodes shortly afterwards. Refused while the receiver
     /// reaches the controller.
     AnnounceNodes(Vec<crate::NodeInfo>),
+    /// For a node that belongs to no cluster. Returns `EmptyDisk`.
+    Bootstrap(Box<crate::BootstrapRequest>),
 }
 
 /// The most positions in a [`RequestBody::GetShards`].
@@ -193,6 +195,7 @@ pub enum Reply {
     OutageId(u64),
     ClusterVersion(u32),
     BucketSettings(Box<crate::BucketSettings>),
+    EmptyDisk(crate::DiskId),
 }
 
 /// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not

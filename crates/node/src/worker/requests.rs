@@ -94,6 +94,9 @@ impl Worker {
             RequestBody::RecoverReplica(order) | RequestBody::RecoverReplicaWithDeletions(order, _) => {
                 self.recover_replica(&order)?
             }
+            RequestBody::Bootstrap(_) => {
+                Err(Rejection::InvalidArgument("the node belongs to a cluster".into()))
+            }
             RequestBody::GetClusterVersion => Ok(Reply::ClusterVersion(self.context.cluster_version)),
             RequestBody::AnnounceNodes(nodes) => self.insert_announced_nodes(nodes),
             RequestBody::RecoverOldRows(order) => self.recover_old_rows(&order)?,
