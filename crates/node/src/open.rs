@@ -16,7 +16,7 @@ use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResul
 use crate::disk::{DRAIN_MARKER_NAME, InitialCluster};
 use crate::format_migration;
 use crate::join::verify_zone;
-use crate::worker::{NodeContext, Rebuild};
+use crate::worker::{NodeContext, NodeFences, Rebuild};
 use crate::{Disk, Joiner, LogWriter, NodeSettings, SharedMap, Worker, WorkerAssignment};
 
 /// Opens the engine in a directory, and creates it if the directory is empty.
@@ -117,6 +117,7 @@ fn load_node(
     let (peers, tombstones) = (replay.take_witnesses(), Arc::new(ReplicaTombstones::load(&*engine)?));
     let stored_suspensions = std::mem::take(&mut replay.suspensions);
     let shards_under_check = Arc::new(ShardsUnderCheck::new(std::mem::take(&mut replay.complete_voters)));
+    let fences = Arc::new(std::mem::take(&mut replay.fences));
     let coverage = Arc::new(std::mem::take(&mut replay.coverage));
     let assignment = Arc::new(WorkerAssignment::balance_shards(&map.get_map(), node_id, worker_count));
     let mut replicas: Vec<Vec<_>> = (0..worker_count).map(|_| Vec::new()).collect();
@@ -146,7 +147,8 @@ fn load_node(
         was_map_unreadable,
         is_migrated: disk.has_marker(format_migration::MARKER_NAME)?,
         assignment: assignment.clone(),
-        recovery_fence: Default::default(),
+        fences: NodeFences::new(fences.clone(), worker_count).into(),
+        recovered_shards: Default::default(),
         disk: disk.clone(),
         incarnation,
         suspensions: suspensions.into(),
@@ -162,6 +164,7 @@ fn load_node(
         let mut context = create_context(liveness.get_view(), rng.random());
         context.is_drained = is_drained;
         context.claims = claims.clone();
+        context.recovery.fences = fences.clone();
         context.space_limits = space_limits.clone();
         Standbys::claim_archives(&standbys, &context);
         context.tombstones = tombstones.clone();

@@ -30,7 +30,7 @@ pub(crate) enum FrameBody {
     Arbitration(ArbitrationMessage),
     Relay(Vec<(RelayId, RelayMessage)>),
     Fence(FenceMessage),
-    /// The form in which `Replication` is sent. The receiver converts it once it has stored `cluster_version`.
+    /// The form in which `Replication` is sent. The receiver handles it once it has stored `cluster_version`.
     VersionedReplication {
         cluster_version: u32,
         sender: Witness,
@@ -40,23 +40,69 @@ pub(crate) enum FrameBody {
     /// The bytes that the receiver may write to shards with a voter on the sender until the next
     /// grant. `None` lifts the limit.
     SpaceGrant(Option<u32>),
+    /// Replaces `VersionedReplication` once the sender has the fence of a recovery.
+    FencedReplication {
+        cluster_version: u32,
+        fence_digest: u64,
+        sender: Witness,
+        messages: Vec<ShardMessage>,
+    },
+    /// Replaces `Arbitration` likewise.
+    FencedArbitration {
+        fence_digest: u64,
+        message: ArbitrationMessage,
+    },
 }
 
 impl PeerFrame {
     pub(crate) fn build_replication(
         cluster_version: u32,
+        fence_digest: u64,
         sender: Witness,
         messages: Vec<ShardMessage>,
     ) -> PeerFrame {
-        PeerFrame(FrameBody::VersionedReplication { cluster_version, sender, messages })
+        PeerFrame(match fence_digest {
+            0 => FrameBody::VersionedReplication { cluster_version, sender, messages },
+            _ => FrameBody::FencedReplication { cluster_version, fence_digest, sender, messages },
+        })
+    }
+
+    pub(crate) fn build_arbitration(fence_digest: u64, message: ArbitrationMessage) -> PeerFrame {
+        PeerFrame(match fence_digest {
+            0 => FrameBody::Arbitration(message),
+            _ => FrameBody::FencedArbitration { fence_digest, message },
+        })
+    }
+
+    /// Returns the cluster version that the receiver needs, and the digest of the fences that it must have.
+    #[inline]
+    pub(crate) fn get_requirements(&self) -> (u32, u64) {
+        match self.0 {
+            FrameBody::VersionedReplication { cluster_version, .. } => (cluster_version, 0),
+            FrameBody::FencedReplication { cluster_version, fence_digest, .. } => {
+                (cluster_version, fence_digest)
+            }
+            FrameBody::FencedArbitration { fence_digest, .. } => (MIN_WIRE_VERSION, fence_digest),
+            _ => (MIN_WIRE_VERSION, 0),
+        }
+    }
+
+    /// Returns `None` unless this is a frame of replication.
+    pub(crate) fn find_messages_mut(&mut self) -> Option<&mut Vec<ShardMessage>> {
+        match &mut self.0 {
+            FrameBody::Replication { messages, .. }
+            | FrameBody::VersionedReplication { messages, .. }
+            | FrameBody::FencedReplication { messages, .. } => Some(messages),
+            _ => None,
+        }
     }
 
     /// Returns `None` unless this is a frame of replication.
     pub fn get_sender_incarnation(&self) -> Option<Incarnation> {
         match &self.0 {
-            FrameBody::Replication { sender, .. } | FrameBody::VersionedReplication { sender, .. } => {
-                Some(sender.incarnation)
-            }
+            FrameBody::Replication { sender, .. }
+            | FrameBody::VersionedReplication { sender, .. }
+            | FrameBody::FencedReplication { sender, .. } => Some(sender.incarnation),
             _ => None,
         }
     }
@@ -68,13 +114,11 @@ impl PeerFrame {
     /// Returns each worker's part of the frame, with the worker's index.
     pub fn split_by_worker(self, assignment: &WorkerAssignment) -> Vec<(usize, PeerFrame)> {
         let worker_count = assignment.get_worker_count();
-        let cluster_version = match self.0 {
-            FrameBody::VersionedReplication { cluster_version, .. } => cluster_version,
-            _ => MIN_WIRE_VERSION,
-        };
+        let (cluster_version, fence_digest) = self.get_requirements();
         match self.0 {
             FrameBody::Replication { sender, messages }
             | FrameBody::VersionedReplication { sender, messages, .. }
+            | FrameBody::FencedReplication { sender, messages, .. }
                 if worker_count > 1 && !messages.is_empty() =>
             {
                 let mut parts = vec![Vec::new(); worker_count];
@@ -88,7 +132,7 @@ impl PeerFrame {
                 let parts = parts.into_iter().enumerate().filter(|(_, messages)| !messages.is_empty());
                 parts
                     .map(|(index, messages)| {
-                        (index, PeerFrame::build_replication(cluster_version, sender, messages))
+                        (index, PeerFrame::build_replication(cluster_version, fence_digest, sender, messages))
                     })
                     .collect()
             }

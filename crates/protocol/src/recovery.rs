@@ -1,9 +1,12 @@
 //! The explicit recovery of a shard that has lost its quorum for good.
 
+mod fence;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::fence::{RecoveryFence, RecoveryFences, RecoveryState};
 use crate::{BucketLayout, BucketState, DiskId, NodeId, Position, ShardDescriptor, ShardId};
 
 /// The *era* is the part of a generation, a term or a replica number above these bits. Each recovery raises it.

@@ -84,6 +84,7 @@ pub struct ReplicaContext {
 
     pub tombstones: Arc<ReplicaTombstones>,
     pub rollback: RollbackChecks,
+    pub recovery: crate::RecoveryView,
     /// Set when [`crate::Replica::iter_peer_nodes`] may have changed.
     pub are_peers_stale: bool,
 
@@ -145,6 +146,7 @@ impl ReplicaContext {
             is_drained: false,
             tombstones: Arc::default(),
             rollback: RollbackChecks::default(),
+            recovery: Default::default(),
             are_peers_stale: true,
             messages: Vec::new(),
             jobs: Vec::new(),

@@ -35,6 +35,7 @@ mod space_limits;
 mod standby;
 mod state_machine;
 mod stored_types;
+mod superseded;
 mod tombstones;
 
 pub use context::*;
@@ -50,4 +51,5 @@ pub use rollback::{CoveredReplicas, RollbackChecks, ShardChecks, ShardsUnderChec
 pub use space_limits::SpaceLimits;
 pub use standby::{Standby, Standbys};
 pub use state_machine::*;
+pub use superseded::{RecoveryView, SupersededData};
 pub use tombstones::ReplicaTombstones;

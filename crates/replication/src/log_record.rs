@@ -65,6 +65,8 @@ pub enum LogRecord {
     /// During the suspension, each replica had seen its peer's voter without a tail in that term, and granted it none
     /// since.
     CompleteVoters(Vec<CompleteVoter>),
+    /// Replaces the previous record of this kind. Requires [`zonemeta_protocol::Feature::RecoveryFences`].
+    RecoveryFences(zonemeta_protocol::codec::Tagged<zonemeta_protocol::RecoveryFences>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -111,6 +111,7 @@ pub struct LogReplay {
     witnesses: BTreeMap<NodeId, WitnessList>,
     pub suspensions: StoredSuspensions,
     pub coverage: CoveredReplicas,
+    pub fences: zonemeta_protocol::RecoveryFences,
     pub complete_voters: BTreeSet<CompleteVoter>,
 }
 
@@ -127,6 +128,7 @@ impl LogReplay {
                     let key = (header.descriptor.id, header.replica_id);
                     self.archived_memberships.insert((key, index), header.membership);
                 }
+                LogRecord::RecoveryFences(fences) => self.fences = fences.0,
                 LogRecord::CompleteVoters(voters) => self.complete_voters.extend(voters),
                 LogRecord::Probe => {}
                 LogRecord::Suspensions(suspensions) => self.suspensions = suspensions,

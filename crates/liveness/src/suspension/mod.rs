@@ -166,6 +166,7 @@ pub struct Suspensions {
     confirmed_keys: BTreeSet<SuspensionKey>,
     waived_nodes: BTreeSet<NodeId>,
     leaving_ids: Vec<NodeId>,
+    destroyed_ids: BTreeSet<NodeId>,
     messages: Vec<(NodeId, ArbitrationMessage)>,
 }
 
@@ -189,6 +190,7 @@ impl Suspensions {
             confirmed_keys: BTreeSet::new(),
             waived_nodes: BTreeSet::new(),
             leaving_ids: Vec::new(),
+            destroyed_ids: BTreeSet::new(),
             messages: Vec::new(),
         }
     }
@@ -232,6 +234,12 @@ impl Suspensions {
     /// Makes the links replace the arbiters among `leaving_ids`, whose decommission waits for that.
     pub fn set_leaving_nodes(&mut self, leaving_ids: Vec<NodeId>) {
         self.leaving_ids = leaving_ids;
+    }
+
+    /// These nodes never confirm a suspension again, so no link waits for their revocation. Unlike a waiver, this ends
+    /// no rollback check.
+    pub fn set_destroyed_nodes(&mut self, destroyed_ids: BTreeSet<NodeId>) {
+        self.destroyed_ids = destroyed_ids;
     }
 
     /// Returns the arbiters that must confirm or revoke a suspension, or `None` if no link has or seeks any.
@@ -323,7 +331,9 @@ impl Suspensions {
             let is_removed =
                 |id| map.version > 1 && map.find_node(id).is_none() && view.find_peer(id).is_none();
             link.update_phase(now, silence, registry, |id| {
-                self.waived_nodes.contains(&id) || is_removed(id) && is_removed(peer_id)
+                self.waived_nodes.contains(&id)
+                    || self.destroyed_ids.contains(&id)
+                    || is_removed(id) && is_removed(peer_id)
             });
         }
         (0..self.links.len()).for_each(|index| self.replace_arbiters(now, index, registry));

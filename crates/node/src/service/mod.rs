@@ -267,7 +267,7 @@ impl Service {
             granted_bytes: replica.charge_space_grants(context, 0),
             written_bytes: 0,
             cluster_version: self.shared_map.get_cluster_version(),
-            controller_era: context.rollback.controller_era,
+            controller_era: context.recovery.get_controller_era(),
             engine: &context.engine,
             effects: &mut self.machine_effects,
         };

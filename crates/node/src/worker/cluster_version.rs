@@ -6,7 +6,6 @@ use zonemeta_storage::StorageResult;
 
 use super::Worker;
 use crate::effect::JobResult;
-use crate::peer_frame::FrameBody;
 use crate::{Effect, Job, PeerFrame};
 
 /// Further frames are dropped, like those of a lost connection.
@@ -34,22 +33,18 @@ impl Worker {
         })));
     }
 
-    /// Returns `frame` without its sender's cluster version, or holds it until this node has stored that version.
-    pub(super) fn admit_frame_version(&mut self, from: NodeId, frame: PeerFrame) -> Option<PeerFrame> {
-        let FrameBody::VersionedReplication { cluster_version, sender, messages } = frame.0 else {
-            return Some(frame);
-        };
-        if cluster_version <= self.node.map.get_cluster_version()
-            && self.version_change.held_frames.is_empty()
-        {
-            return Some(PeerFrame(FrameBody::Replication { sender, messages }));
-        }
+    /// Returns `frame`, or holds it until this node has stored its sender's cluster version.
+    pub(super) fn admit_frame_version(&mut self, from: NodeId, mut frame: PeerFrame) -> Option<PeerFrame> {
+        let (cluster_version, _) = frame.get_requirements();
+        let must_wait = cluster_version > self.node.map.get_cluster_version()
+            || !self.version_change.held_frames.is_empty();
+        let Some(messages) = frame.find_messages_mut().filter(|_| must_wait) else { return Some(frame) };
         self.adopt_cluster_version(cluster_version);
         let change = &mut self.version_change;
         if change.held_bytes < MAX_HELD_BYTES {
             let message_bytes: usize = messages.iter().map(|message| message.estimate_size_bytes()).sum();
             change.held_bytes += size_of::<PeerFrame>() + message_bytes;
-            change.held_frames.push((from, PeerFrame(FrameBody::Replication { sender, messages })));
+            change.held_frames.push((from, frame));
         }
         None
     }

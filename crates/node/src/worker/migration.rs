@@ -268,10 +268,20 @@ impl Worker {
             self.forward_input(worker_index, Input::Peer { from, frame: PeerFrame(build_body()) });
             true
         };
+        let (cluster_version, fence_digest) = frame.get_requirements();
         match &mut frame.0 {
-            FrameBody::Replication { sender, messages } => messages.retain(|message| {
-                let build_body =
-                    || FrameBody::Replication { sender: *sender, messages: vec![message.clone()] };
+            FrameBody::VersionedReplication { sender, messages, .. }
+            | FrameBody::FencedReplication { sender, messages, .. }
+            | FrameBody::Replication { sender, messages } => messages.retain(|message| {
+                let build_body = || {
+                    PeerFrame::build_replication(
+                        cluster_version,
+                        fence_digest,
+                        *sender,
+                        vec![message.clone()],
+                    )
+                    .0
+                };
                 message.to.is_standby() || !forward_body(message.shard_id, &build_body)
             }),
             FrameBody::Relay(messages) => messages.retain(|message| {

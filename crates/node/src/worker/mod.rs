@@ -21,10 +21,12 @@ mod recovery_fence;
 mod relay;
 mod repair;
 mod requests;
+mod retention;
 mod rollback;
 mod signing;
 mod space;
 mod statistics;
+mod superseded_replicas;
 mod view_changes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -47,7 +49,7 @@ use self::migration::Migrations;
 use self::pacing::Pacing;
 use self::readiness::Readiness;
 pub(crate) use self::rebuild::Rebuild;
-pub(crate) use self::recovery_fence::{FenceMessage, RecoveryFence};
+pub(crate) use self::recovery_fence::{FenceMessage, NodeFences};
 use self::relay::Relay;
 pub(crate) use self::relay::{RelayId, RelayMessage};
 use self::rollback::SuspensionLog;
@@ -75,7 +77,8 @@ pub(crate) struct NodeContext {
     /// Whether the data directory once had cluster version 5.
     pub is_migrated: bool,
     pub assignment: Arc<WorkerAssignment>,
-    pub recovery_fence: Mutex<RecoveryFence>,
+    pub fences: Mutex<NodeFences>,
+    pub recovered_shards: Mutex<superseded_replicas::RecoveredShards>,
     pub disk: Disk,
     pub incarnation: Incarnation,
     pub suspensions: Mutex<Suspensions>,
@@ -126,6 +129,7 @@ pub struct Worker {
     maintenance: Maintenance,
     migrations: Migrations,
     readiness: Readiness,
+    recovery: recovery_fence::WorkerRecovery,
 }
 
 impl Worker {
@@ -157,6 +161,7 @@ impl Worker {
             maintenance: Maintenance::default(),
             migrations: Migrations::default(),
             readiness: Readiness::default(),
+            recovery: Default::default(),
             requests: RequestQueue::new(node.settings.round_cost),
             node,
             context,
@@ -187,7 +192,10 @@ impl Worker {
             }
             Input::Peer { from, frame } => self.handle_frame(from, frame)?,
             Input::Liveness(view) => self.handle_view(view),
-            Input::LogSynced { number, position } => self.handle_log_synced(number, position),
+            Input::LogSynced { number, position } => {
+                self.confirm_fences(number)?;
+                self.handle_log_synced(number, position)
+            }
             Input::Completion(completion) => self.handle_job_result(completion.0?)?,
             Input::Child(child) => self.start_child(*child)?,
             Input::Migration(migrating) => self.receive_shard(*migrating)?,

@@ -17,8 +17,13 @@ impl Worker {
     pub(super) fn handle_frame(&mut self, from: NodeId, frame: PeerFrame) -> StorageResult<()> {
         let Some(mut frame) = self.admit_frame_version(from, frame) else { return Ok(()) };
         self.forward_messages(from, &mut frame);
+        let (_, fence_digest) = frame.get_requirements();
         match frame.0 {
-            FrameBody::Replication { sender, messages } => {
+            FrameBody::Replication { sender, messages }
+            | FrameBody::VersionedReplication { sender, messages, .. }
+            | FrameBody::FencedReplication { sender, messages, .. } => {
+                let has_same_fences =
+                    from == self.context.node_id || self.admit_fence_digest(from, fence_digest);
                 // Any other incarnation is dead, or has not passed the witness check in both directions.
                 let peer = self.context.view.find_peer(from);
                 if peer.and_then(|peer| peer.incarnation) == Some(sender.incarnation) {
@@ -27,11 +32,11 @@ impl Worker {
                     return Ok(());
                 }
                 self.batching.count_messages(messages.len());
-                if self.context.view.is_started && !self.is_fenced() {
+                if self.context.view.is_started && has_same_fences {
                     messages.into_iter().try_for_each(|message| self.handle_message(from, message))?;
                 }
             }
-            FrameBody::Fence(message) => self.handle_fence_message(from, message),
+            FrameBody::Fence(message) => self.handle_fence_message(from, message)?,
             FrameBody::Join(JoinMessage::Request { nonce, .. })
                 if self.context.map.find_node(from).is_some() =>
             {
@@ -42,7 +47,6 @@ impl Worker {
                 self.effect_buffer.effects.push(Effect::Send { to: from, frame });
             }
             FrameBody::Join(_) => {}
-            FrameBody::VersionedReplication { .. } => unreachable!("admit_frame_version removes the version"),
             FrameBody::Relay(messages) => messages
                 .into_iter()
                 .try_for_each(|(id, message)| self.handle_relay_message(from, id, message))?,
@@ -58,7 +62,11 @@ impl Worker {
             FrameBody::SpaceGrant(size_bytes) => {
                 self.context.space_limits.record_grant(self.context.now.monotonic, from, size_bytes)
             }
-            FrameBody::Arbitration(message) => self.handle_arbitration_message(from, message),
+            FrameBody::Arbitration(message) | FrameBody::FencedArbitration { message, .. } => {
+                if self.admit_fence_digest(from, fence_digest) {
+                    self.handle_arbitration_message(from, message)
+                }
+            }
         }
         Ok(())
     }
@@ -75,7 +83,11 @@ impl Worker {
     }
 
     fn handle_message(&mut self, from: NodeId, message: ShardMessage) -> StorageResult<()> {
-        if message.from.get_node_id() != from || message.to.get_node_id() != self.context.node_id {
+        if message.from.get_node_id() != from
+            || message.to.get_node_id() != self.context.node_id
+            || self.must_await_retention(&message)
+            || self.must_await_recovery_answer(&message)
+        {
             return Ok(());
         }
         if message.to.is_standby() {
@@ -178,7 +190,9 @@ impl Worker {
             return;
         }
         self.frame_sent_at.insert(to, self.context.now.monotonic);
-        let frame = PeerFrame::build_replication(self.node.map.get_cluster_version(), sender, messages);
+        let fence_digest = self.context.recovery.fences.compute_digest();
+        let frame =
+            PeerFrame::build_replication(self.node.map.get_cluster_version(), fence_digest, sender, messages);
         self.effect_buffer.effects.push(Effect::Send { to, frame });
     }
 }

@@ -8,7 +8,7 @@ use super::Worker;
 use crate::effect::{JobResult, catch_damage};
 use crate::{Effect, Job};
 
-const RETRY_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 100 };
+pub(super) const RETRY_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 100 };
 
 /// Returns the rows that the children of `order.missed_splits` inherit besides those of their ranges.
 fn build_added_rows(

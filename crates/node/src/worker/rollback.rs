@@ -15,7 +15,6 @@ use zonemeta_protocol::{
 use zonemeta_replication::LogRecord;
 
 use super::{NodeContext, Worker};
-use crate::peer_frame::FrameBody;
 use crate::{Effect, PeerFrame};
 
 #[derive(Default)]
@@ -192,6 +191,12 @@ impl Worker {
         self.node.lock_suspensions().set_leaving_nodes(leaving_ids);
     }
 
+    pub(super) fn retire_destroyed_arbiters(&mut self) {
+        self.node
+            .lock_suspensions()
+            .set_destroyed_nodes(self.context.recovery.fences.iter_destroyed_nodes().collect());
+    }
+
     /// Iterates over the arbiters whose revocation a link of this node waits for.
     pub fn iter_awaited_arbiters(&self) -> impl Iterator<Item = NodeId> {
         self.context.rollback.suspensions.links.iter().flat_map(|link| &link.awaited_arbiters).copied()
@@ -283,10 +288,11 @@ impl Worker {
 
     fn send_arbitration_messages(&mut self) {
         if self.suspension_log.unsynced_write_number.is_none() {
+            let fence_digest = self.context.recovery.fences.compute_digest();
             for (to, message) in self.node.lock_suspensions().take_messages() {
                 self.effect_buffer
                     .effects
-                    .push(Effect::Send { to, frame: PeerFrame(FrameBody::Arbitration(message)) });
+                    .push(Effect::Send { to, frame: PeerFrame::build_arbitration(fence_digest, message) });
             }
         }
     }

@@ -117,8 +117,7 @@ impl Replica {
             };
             expires_at.unwrap_or_default()
         });
-        // Two nodes that were paused together continue their support without any message of the shard.
-        supported_until.min(context.rollback.get_unfenced_time(self.get_shard_id()))
+        if self.is_stopped(context) { MonotonicTime::default() } else { supported_until }
     }
 
     /// Returns the lowest `probe_gap_count` of the other live voters, if this replica votes. With fewer than two, the

@@ -7,6 +7,7 @@ mod catch_up;
 mod confirmation;
 mod creation;
 mod election;
+mod fence;
 mod flow_control;
 mod history;
 mod invariants;
@@ -110,6 +111,8 @@ pub struct Replica {
     election: Election,
     /// Present exactly while `raft` has the leader role.
     leadership: Option<Leadership>,
+    /// The latest term that this process has led, and the index of the last entry before that term.
+    led_term: Option<(u64, u64)>,
     snapshot_receiver: Option<SnapshotReceiver>,
     snapshot_failures: snapshot_space::SnapshotFailures,
     /// Also one that was refused. `None` once a peer has asked for rows since.
@@ -146,6 +149,7 @@ impl Replica {
             unsynced: VecDeque::new(),
             election: Election::default(),
             leadership: None,
+            led_term: None,
             snapshot_receiver: None,
             snapshot_failures: Default::default(),
             latest_offer: None,
@@ -331,6 +335,7 @@ impl Replica {
             (true, false) => {
                 tracing::debug!(shard_id, term, "became leader");
                 context.election_count += 1;
+                self.led_term = Some((term, self.raft.get_last_index() - 1));
                 self.election = Election::default();
                 self.leadership = Some(Leadership::new(term, context.now.monotonic));
                 self.update_followers(context);

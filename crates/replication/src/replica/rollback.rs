@@ -59,7 +59,7 @@ impl Replica {
 
     /// Returns whether the replica may handle `body`.
     pub(super) fn admit_message(&mut self, context: &ReplicaContext, body: &Body) -> bool {
-        if context.rollback.fenced_shards.contains_key(&self.get_shard_id()) {
+        if self.is_stopped(context) {
             return false;
         }
         let Some(bound) = context.rollback.find_bound(self.get_key()) else { return false };
@@ -193,7 +193,6 @@ impl Replica {
         // Only a waiver ends the wait for a decommissioned arbiter, and a standby or a move may need any link.
         let arbiters = checks.suspensions.links.iter().flat_map(|link| &link.awaited_arbiters);
         node_ids.extend(arbiters.filter(|&&id| context.map.find_node(id).is_none()));
-        node_ids.extend(checks.fenced_shards.get(&self.get_shard_id()).into_iter().flatten());
         select_down_nodes(context, node_ids)
     }
 

@@ -101,12 +101,6 @@ fn covers_replica(
 pub struct RollbackChecks {
     pub suspensions: SuspensionView,
     shards_under_check: Arc<ShardsUnderCheck>,
-    /// From this time on the node counts as absent, and every shard is fenced.
-    pub unfenced_until: MonotonicTime,
-    /// The shards that an operator may have recovered while this node was absent, with the nodes that would know.
-    pub fenced_shards: BTreeMap<ShardId, Vec<NodeId>>,
-    /// The latest era of the controller in the map or in an answer about recoveries. Set with `unfenced_until`.
-    pub controller_era: u64,
     /// Of the incarnation.
     pub(crate) nonce: u64,
     pending_checks: BTreeMap<ReplicaKey, RollbackCheck>,
@@ -145,15 +139,6 @@ impl RollbackChecks {
             replayed_coverage,
             logged_coverage,
             ..RollbackChecks::default()
-        }
-    }
-
-    /// Returns the time until which no operator can have recovered the shard without this node.
-    pub(crate) fn get_unfenced_time(&self, shard_id: ShardId) -> MonotonicTime {
-        if self.fenced_shards.contains_key(&shard_id) {
-            MonotonicTime::default()
-        } else {
-            self.unfenced_until
         }
     }
 

@@ -14,7 +14,7 @@ mod voter;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use zonemeta_protocol::{ClusterMap, NodeId, Position, ShardId, StandbyInspection};
+use zonemeta_protocol::{NodeId, Position, ShardId, StandbyInspection};
 use zonemeta_storage::StorageResult;
 
 pub(crate) use self::messages::{StandbyAppend, StandbyResponse};
@@ -109,13 +109,30 @@ impl Standbys {
         })
     }
 
-    /// `find_era` returns the era of the latest recovery of the shard that starts at a position, or 0.
-    pub fn remove_superseded(
-        &mut self,
-        context: &mut ReplicaContext,
-        find_era: impl Fn(&ClusterMap, ShardId, &Position) -> u64,
-    ) {
-        self.by_shard.values_mut().for_each(|standby| standby.remove_if_superseded(context, &find_era));
+    /// `find_era` returns the era of the latest recovery of the shard that starts at a position, or 0. Returns that era for
+    /// each standby of an earlier one.
+    pub fn list_superseded(&self, find_era: impl Fn(ShardId, &Position) -> u64) -> Vec<(ShardId, u64)> {
+        self.by_shard
+            .iter()
+            .filter_map(|(&id, standby)| Some((id, standby.find_later_era(&find_era)?)))
+            .collect()
+    }
+
+    pub fn remove_standby(&mut self, context: &mut ReplicaContext, shard_id: ShardId) {
+        self.by_shard.get_mut(&shard_id).expect("the shard has a standby").remove(context);
+    }
+
+    pub fn is_stopped(&self, context: &ReplicaContext, shard_id: ShardId) -> bool {
+        self.by_shard.get(&shard_id).is_some_and(|standby| standby.is_stopped(context))
+    }
+
+    pub fn find_id_with_entries(&self, shard_id: ShardId) -> Option<ReplicaId> {
+        self.by_shard.get(&shard_id).filter(|standby| standby.has_entries()).map(Standby::get_replica_id)
+    }
+
+    /// Requires [`Standbys::is_stopped`].
+    pub fn capture_data(&self, context: &ReplicaContext, shard_id: ShardId) -> crate::SupersededData {
+        self.by_shard[&shard_id].capture_data(context)
     }
 
     pub fn has_standby(&self, shard_id: ShardId, replica_id: ReplicaId) -> bool {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
-    ClusterMap, DiskFullness, ERA_SHIFT, MonotonicTime, NodeId, Position, ShardId, StandbyInspection,
+    DiskFullness, ERA_SHIFT, MonotonicTime, NodeId, Position, ShardId, StandbyInspection,
 };
 use zonemeta_storage::{KeySpan, StorageResult};
 
@@ -129,7 +129,7 @@ impl Standby {
         !self.is_removed() && context.rollback.find_bound(self.get_key()).is_some_and(has_reached)
     }
 
-    fn has_entries(&self) -> bool {
+    pub(super) fn has_entries(&self) -> bool {
         self.log.get_last_index() > self.base_index
     }
 
@@ -147,6 +147,7 @@ impl Standby {
         match message.body {
             _ if self.is_removed() => {}
             _ if message.is_removal() => self.remove(context),
+            _ if self.is_stopped(context) => {}
             Body::Release { term } => {
                 _ = self.binding.take_if(|binding| (binding.leader, binding.term) == (from, term))
             }
@@ -428,21 +429,25 @@ impl Standby {
         TailSource { log: &self.log, vote_state: self.vote_state }
     }
 
-    pub(super) fn remove_if_superseded(
-        &mut self,
-        context: &mut ReplicaContext,
-        find_era: impl Fn(&ClusterMap, ShardId, &Position) -> u64,
-    ) {
+    /// Returns the result of `find_era` for the standby's shard, if that supersedes the standby.
+    pub(super) fn find_later_era(&self, find_era: impl Fn(ShardId, &Position) -> u64) -> Option<u64> {
         let Configuration { generation, unsplit_range, .. } = &self.header.configuration;
-        if !self.is_removed()
-            && find_era(&context.map, self.header.shard_id, &unsplit_range.start) > generation >> ERA_SHIFT
-        {
-            self.remove(context);
-        }
+        let era = (!self.is_removed()).then(|| find_era(self.header.shard_id, &unsplit_range.start));
+        era.filter(|&era| era > generation >> ERA_SHIFT)
+    }
+
+    /// Like [`Replica::is_stopped`].
+    pub(super) fn is_stopped(&self, context: &ReplicaContext) -> bool {
+        self.find_later_era(|shard_id, start| context.recovery.find_min_era(shard_id, start)).is_some()
+    }
+
+    pub(super) fn capture_data(&self, context: &ReplicaContext) -> crate::SupersededData {
+        let entries = self.log.iter_entries_after(self.log.get_base().index).cloned().collect();
+        crate::SupersededData::new(context, self.get_key(), Vec::new(), self.archive, entries)
     }
 
     /// The term and the last entry stay, for the rollback checks of replicas that do not know of the removal.
-    fn remove(&mut self, context: &mut ReplicaContext) {
+    pub(super) fn remove(&mut self, context: &mut ReplicaContext) {
         tracing::debug!(shard_id = self.header.shard_id.0, "removing a standby");
         self.header.is_removed = true;
         self.base_index = self.log.get_last_index();

@@ -17,7 +17,7 @@ macro_rules! define_kinds {
         /// `text` has a message's name after `prefix`.
         fn parse_kind(text: &str, prefix: &str) -> Option<Kind> {
             let name = text.split_once(prefix)?.1.split(|c: char| !c.is_alphabetic()).next()?;
-            let name = name.trim_start_matches("Versioned").trim_end_matches("WithRange");
+            let name = name.trim_start_matches("Versioned").trim_start_matches("Fenced").trim_end_matches("WithRange");
             [$((stringify!($name), Kind::$name)),*].iter().find(|kind| kind.0 == name).map(|kind| kind.1)
         }
     };
@@ -32,7 +32,7 @@ define_kinds! {
     Response
 }
 
-/// The encoding of a [`PeerFrame`] that carries replication messages, after its variant and version.
+/// The encoding of a [`PeerFrame`] that carries replication messages, after its variant, version and fence digest.
 type ReplicationFrame = (Witness, Vec<ShardMessage>);
 
 #[derive(Clone, Copy, Debug)]
@@ -160,7 +160,10 @@ impl Network {
         if let Some(kind) = parse_kind(&text, "PeerFrame(Join(").or_else(|| parse_kind(&text, "PeerFrame(")) {
             return self.send_packet(Header { kind, ..header }, bytes);
         }
-        let (prefix, body) = bytes.split_at(if text.starts_with("PeerFrame(Versioned") { 2 } else { 1 });
+        let integer_count = if text.starts_with("PeerFrame(Fenced") { 3 } else { 2 };
+        let body =
+            (0..integer_count).fold(&bytes[..], |body, _| codec::decode_prefix::<u64>(body).unwrap().1);
+        let prefix = &bytes[..bytes.len() - body.len()];
         let (sender, messages): ReplicationFrame = codec::decode_message(body).unwrap();
         if messages.is_empty() {
             return self.send_packet(header, bytes);
