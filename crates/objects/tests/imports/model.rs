@@ -42,9 +42,17 @@ struct KeyHistory {
     last_delete: Option<(u64, Timestamp)>,
     /// The bytes that any version has stopped referencing.
     released: ByteSet,
+    /// The bytes that a later revision of a version has dropped.
+    relocated: ByteSet,
 }
 
 impl KeyHistory {
+    fn may_undo_relocation(&self, locations: &[Location]) -> bool {
+        let current =
+            self.versions.values().rev().take(1).flat_map(|stored| &stored.export.record.content.locations);
+        !(&list_bytes(locations) - &list_bytes(current)).is_disjoint(&self.relocated)
+    }
+
     fn remove_version(&mut self, version: u64, retained: &[Location]) -> bool {
         let Some(removed) = self.versions.remove(&version) else { return false };
         self.released.extend(&list_bytes(&removed.export.record.content.locations) - &list_bytes(retained));
@@ -85,6 +93,10 @@ impl Cluster {
 
     fn insert_version(&mut self, key: &str, stored: StoredVersion) {
         let (history, record) = (self.keys.get_mut(key).unwrap(), &stored.export.record);
+        if let Some(revised) = history.versions.get(&record.version) {
+            let old_bytes = list_bytes(&revised.export.record.content.locations);
+            history.relocated.extend(&old_bytes - &list_bytes(&record.content.locations));
+        }
         let replaced = history.versions.keys().next().filter(|_| !self.bucket.is_versioned);
         history.remove_version(*replaced.unwrap_or(&record.version), &record.content.locations);
         self.committed.extend(list_bytes(&record.content.locations));
@@ -136,7 +148,13 @@ impl Cluster {
                 content.locations.extend(locations.into_iter().filter(|_| !is_delete_marker));
                 let mutation =
                     if is_delete_marker { Mutation::Delete } else { Mutation::Put(content.clone()) };
-                let version = get_version(self.bucket.write_key(key, mutation));
+                let answer = self.bucket.write_key(key, mutation);
+                if answer == build_answer(WriteOutcome::PreconditionFailed)
+                    && self.keys[key].may_undo_relocation(&content.locations)
+                {
+                    return;
+                }
+                let version = get_version(answer);
                 let record = Record { version, revision: version, modified_at: self.get_time(), content };
                 let export = ImportedVersion { record, is_delete_marker, restore_deleted: false };
                 self.insert_version(

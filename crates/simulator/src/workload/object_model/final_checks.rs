@@ -41,6 +41,8 @@ impl World {
             let name = self.model.buckets[index].name;
             let contents = self.fetch_contents(name)?;
             let history = &mut self.model.buckets[index].history;
+            // Faults can delay the upgrade of a node until the end of the run.
+            history.upgraded_at.0 = self.scenario.upgrade_time.map_or(0, |_| u64::MAX);
             history.final_contents = contents.clone();
             let report =
                 check_object_model(history).map_err(|violation| format!("bucket {name}: {violation}"))?;
