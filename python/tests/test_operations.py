@@ -37,6 +37,15 @@ def test_buckets(client, bucket):
         client.get_bucket(bucket)
 
 
+def test_update_bucket(client):
+    bucket = uuid.uuid4().hex
+    client.create_bucket(bucket)
+    assert not client.update_bucket(bucket).versioning
+    assert client.update_bucket(bucket, versioning=True).versioning
+    with pytest.raises(zonemeta.InvalidArgument, match="not off"):
+        client.update_bucket(bucket, versioning=False)
+
+
 def test_objects_versions_and_garbage(client, bucket):
     key = "猫/\n.jpg"
     written = client.put_object(bucket, key, **CONTENT, metadata={"type": "jpeg"}, if_absent=True)

@@ -1,7 +1,7 @@
 //! `zonemeta bucket`.
 
 use anyhow::Result;
-use zonemeta_protocol::{BucketOptions, BucketSummary, Output};
+use zonemeta_protocol::{BucketOptions, BucketSummary, BucketUpdate, Output};
 
 use crate::output::format_table_with_header;
 use crate::session::Session;
@@ -30,6 +30,15 @@ pub enum BucketCommand {
         /// The bucket name
         bucket: String,
     },
+    /// Change the settings of a bucket
+    #[command(group = clap::ArgGroup::new("settings").required(true).multiple(true))]
+    Update {
+        /// The bucket name
+        bucket: String,
+        /// Keep the previous versions of each key from now on. This cannot be undone
+        #[arg(long, group = "settings")]
+        versioning: bool,
+    },
     /// List all buckets
     List,
     /// Delete an empty bucket
@@ -55,12 +64,17 @@ pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Re
             let table = format_buckets(&buckets);
             session.print_result(Output::Buckets(buckets), &table)
         }
-        BucketCommand::Get { bucket } => {
-            let bucket = session.client.get_bucket(&bucket).await?;
-            let table = format_buckets(std::slice::from_ref(&bucket));
-            session.print_result(Output::Bucket(bucket), &table)
+        BucketCommand::Get { bucket } => print_bucket(session, session.client.get_bucket(&bucket).await?),
+        BucketCommand::Update { bucket, versioning } => {
+            let update = BucketUpdate { versioning: versioning.then_some(true) };
+            print_bucket(session, session.client.update_bucket(&bucket, update).await?)
         }
     }
+}
+
+fn print_bucket(session: &Session, bucket: BucketSummary) -> Result<()> {
+    let table = format_buckets(std::slice::from_ref(&bucket));
+    session.print_result(Output::Bucket(bucket), &table)
 }
 
 fn format_buckets(buckets: &[BucketSummary]) -> String {

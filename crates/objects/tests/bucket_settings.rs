@@ -55,8 +55,9 @@ fn try_put(shard: &mut Shard) -> Answer {
 }
 
 fn count_requests_for_catalog(shard: &mut Shard) -> usize {
+    shard.operations.clear();
     shard.run_ticks(1);
-    shard.operations.drain(..).count()
+    shard.operations.len()
 }
 
 #[test]

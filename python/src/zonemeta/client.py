@@ -83,6 +83,11 @@ class Client:
     def get_bucket(self, bucket: str) -> types.Bucket:
         return self._execute_read("get_bucket", types.Bucket, bucket=bucket)
 
+    def update_bucket(self, bucket: str, *, versioning: bool | None = None) -> types.Bucket:
+        """Returns once no write can follow the previous settings. `versioning` can be turned on, and not off."""
+        body = {"bucket": bucket, "versioning": versioning}
+        return self._execute_request("update_bucket", Request(body, is_write=True), types.Bucket)
+
     def delete_bucket(self, bucket: str) -> None:
         self._execute_request("delete_bucket", Request({"bucket": bucket}, is_write=True), dict)
 

@@ -47,7 +47,7 @@ struct SourceBucket {
 }
 
 /// What a file holds already.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct ResumePoint {
     size_bytes: u64,
     object_count: u64,
@@ -129,12 +129,13 @@ fn evict_cached_pages(file: &File) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?)
 }
 
-/// Removes a partly written last line, and all lines of the last bucket if `buckets` has another bucket of that name.
+/// Removes a partly written last line, and all lines of the last bucket if `buckets` has other properties for that name.
 fn reopen_file(path: &Path, buckets: &[SourceBucket]) -> Result<(File, Header, ResumePoint)> {
     let mut file = OpenOptions::new().read(true).write(true).open(path)?;
     evict_cached_pages(&file)?;
     let mut reader = LineReader::new(BufReader::with_capacity(BUFFER_BYTES, &file));
-    let (mut start, mut recreated_bucket_start) = (ResumePoint::default(), None);
+    let (mut start, mut bucket_start, mut has_bucket_changed) =
+        (ResumePoint::default(), ResumePoint::default(), false);
     loop {
         let line = reader.read_line();
         if !reader.get_raw_line().ends_with(b"\n") && !reader.has_ended {
@@ -146,30 +147,27 @@ fn reopen_file(path: &Path, buckets: &[SourceBucket]) -> Result<(File, Header, R
         match line? {
             Some(Line::Header(_)) => {}
             Some(Line::Bucket(bucket)) => {
-                start = ResumePoint {
-                    bucket: bucket.name.clone(),
-                    has_bucket_line: true,
-                    last_object: None,
-                    ..start
-                };
-                let index = buckets.binary_search_by_key(&&bucket.name, |current| &current.name);
-                recreated_bucket_start = index
-                    .is_ok_and(|index| {
-                        build_bucket_line(&buckets[index], bucket.creation_token.is_some()) != bucket
-                    })
-                    .then_some(ResumePoint {
-                        bucket: bucket.name,
+                // A second line of a bucket only turns on its versioning.
+                if bucket.name != start.bucket {
+                    bucket_start = ResumePoint {
+                        bucket: bucket.name.clone(),
                         has_bucket_line: false,
                         last_object: None,
                         ..start
-                    });
+                    };
+                    start = ResumePoint { has_bucket_line: true, ..bucket_start.clone() };
+                }
+                let index = buckets.binary_search_by_key(&&bucket.name, |current| &current.name);
+                has_bucket_changed = index.is_ok_and(|index| {
+                    build_bucket_line(&buckets[index], bucket.creation_token.is_some()) != bucket
+                });
             }
             Some(Line::Object(object)) => start.last_object = Some((object.key, object.version)),
             Some(Line::End { .. }) | None => bail!("the export is complete"),
         }
         (start.object_count, start.size_bytes) = (reader.object_count, reader.size_bytes);
     }
-    let start = recreated_bucket_start.unwrap_or(start);
+    let start = if has_bucket_changed { bucket_start } else { start };
     ensure!(start.size_bytes > 0, "it has no complete line");
     let header = reader.header.context("it has no header, so `zonemeta export` did not write it")?;
     file.set_len(start.size_bytes)?;
@@ -212,11 +210,11 @@ impl Exporter {
                 continue;
             }
             let last_object = start.last_object.take().filter(|_| bucket.name == start.bucket);
+            let line = build_bucket_line(&bucket, header.format_version > MIN_FORMAT_VERSION);
             if bucket.name != start.bucket || !start.has_bucket_line {
-                let line = build_bucket_line(&bucket, header.format_version > MIN_FORMAT_VERSION);
-                self.sender.send(vec![Line::Bucket(line)]).await?;
+                self.sender.send(vec![Line::Bucket(line.clone())]).await?;
             }
-            self.export_versions(&bucket, last_object).await?;
+            self.export_versions(&bucket, line, last_object).await?;
         }
         self.sender.send(vec![Line::End { object_count: self.object_count }]).await?;
         Ok(self.object_count)
@@ -230,13 +228,13 @@ impl Exporter {
     ) -> Result<Option<VersionPage>, Error> {
         let page = self.client.list_versions(request).await?;
         let current = self.client.get_bucket(&bucket.name).await?;
-        Ok(((current.created_at, current.versioning) == (bucket.info.created_at, bucket.info.is_versioned))
-            .then_some(page))
+        Ok((current.created_at == bucket.info.created_at).then_some(page))
     }
 
     async fn export_versions(
         &mut self,
         source: &SourceBucket,
+        mut bucket_line: Bucket,
         last_object: Option<(String, u64)>,
     ) -> Result<()> {
         let bucket = &source.name;
@@ -259,6 +257,13 @@ impl Exporter {
                 result => result?,
             };
             let Some(page) = page else { return Ok(()) };
+            // Shards keep versions before `get_bucket` shows an update, so only the page can tell.
+            if !bucket_line.versioning
+                && page.versions.iter().any(|version| !version.is_latest || version.is_delete_marker)
+            {
+                bucket_line.versioning = true;
+                self.sender.send(vec![Line::Bucket(bucket_line.clone())]).await?;
+            }
             self.object_count += page.versions.len() as u64;
             let build_line = |version: ObjectVersion| Line::Object(Object::new(bucket.clone(), version));
             self.sender.send(page.versions.into_iter().map(build_line).collect()).await?;

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 use zonemeta_client::{Client, Completion, Options};
 use zonemeta_protocol::limits::{MAX_RESTORED_VERSION_FLOOR, validate_range};
 use zonemeta_protocol::{
-    BucketInfo, BucketOptions, Error, ErrorCode, Mutation, Operation, Output, WriteTarget,
+    BucketInfo, BucketOptions, BucketUpdate, Error, ErrorCode, Mutation, Operation, Output, WriteTarget,
 };
 
 use super::format::{Bucket, Line, LineReader, Object};
@@ -167,8 +167,19 @@ impl Importer {
         mut reader: LineReader<impl BufRead>,
         arguments: &ImportArguments,
     ) -> Result<()> {
+        let mut previous_bucket: Option<Bucket> = None;
         while let Some(line) = reader.read_line()? {
             let line_number = reader.line_number;
+            if let Line::Bucket(bucket) = &line
+                && previous_bucket
+                    .replace(bucket.clone())
+                    .is_some_and(|previous| turns_on_versioning(&previous, bucket))
+                && line_number >= arguments.start_line
+                && self.filter.is_none()
+            {
+                self.turn_on_versioning(&bucket.name)
+                    .map_err(|error| add_line_context(line_number, error))?;
+            }
             if let (Some(filter), Line::Bucket(bucket)) = (&mut self.filter, &line) {
                 filter.record_bucket(bucket);
             }
@@ -208,6 +219,25 @@ impl Importer {
             reader.line_number
         );
         Ok(())
+    }
+
+    /// Changes no bucket that has replaced the one with the earlier lines.
+    fn turn_on_versioning(&self, name: &str) -> Result<()> {
+        Handle::current().block_on(async {
+            let current = fetch_bucket(&self.client, self.options, name).await?;
+            if self.creation_tokens.get(name).is_some_and(|&token| token != current.creation_token) {
+                return Err(Error::new(
+                    ErrorCode::NoSuchBucket,
+                    format!("bucket {name:?} was deleted during the import"),
+                )
+                .into());
+            }
+            let update = BucketUpdate { versioning: Some(true) };
+            self.client
+                .execute(Operation::UpdateBucket { bucket: name.to_owned(), update }, self.options)
+                .await?;
+            Ok(())
+        })
     }
 
     /// Returns the `creation_token` of the bucket that must receive `object`, or `None` if the filter excludes it.
@@ -346,9 +376,17 @@ fn add_line_context(line_number: u64, error: anyhow::Error) -> anyhow::Error {
     }
 }
 
+/// Whether an export wrote `line` because versioning was turned on while it read the bucket of `previous`.
+fn turns_on_versioning(previous: &Bucket, line: &Bucket) -> bool {
+    line.versioning
+        && line.creation_token.is_some()
+        && *previous == Bucket { versioning: false, ..line.clone() }
+}
+
+/// Versioning may have been turned on since the export, but a history needs it.
 fn check_versioning(name: &str, bucket: &BucketInfo, versioning: bool) -> Result<()> {
     ensure!(
-        bucket.is_versioned == versioning,
+        bucket.is_versioned || !versioning,
         "bucket {name:?} exists with versioning={}; expected {versioning}",
         bucket.is_versioned
     );

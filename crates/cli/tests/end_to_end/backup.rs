@@ -1,7 +1,7 @@
 //! Export and import.
 
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Read, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -462,4 +462,40 @@ fn restore_an_empty_shard_and_undo_no_delete_of_another() {
         run_line(&cluster, &format!("get photos {key}")).expect_success();
     }
     run_line(&cluster, "bucket get removed").expect_failure(3, "no_such_bucket");
+}
+
+#[test]
+fn export_and_import_a_bucket_whose_versioning_is_turned_on_meanwhile() {
+    let cluster = get_shared_cluster();
+    let bucket = cluster.connect_http(0).create_bucket();
+    // More pages than the export buffers while nothing reads its output.
+    let text: String = (0..8000).map(|index| format_object(&bucket, &format!("{index:04}"), 1)).collect();
+    import_text(&cluster, text, "").expect_success();
+    let mut command = cluster.build_client_command(PROGRAM);
+    let mut export =
+        command.args(["export", "-", "--bucket", &bucket]).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut output, mut exported) = (BufReader::new(export.stdout.take().unwrap()), String::new());
+    output.read_line(&mut exported).unwrap();
+    for line in
+        ["bucket update NAME --versioning", "put NAME 7998 --size 1 --checksum 00", "delete NAME 7999"]
+    {
+        run_line(&cluster, &line.replace("NAME", &bucket)).expect_success();
+    }
+    output.read_to_string(&mut exported).unwrap();
+    assert!(export.wait().unwrap().success());
+    assert_eq!((list_object_lines(&exported).len(), exported.matches(r#"{"bucket":{"#).count()), (8002, 2));
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, &exported[..exported.rfind(r#""7900""#).unwrap()]).unwrap();
+    assert!(
+        list_object_lines(&export_file(&cluster, file.path(), "--resume")) == list_object_lines(&exported)
+    );
+
+    let target = crate::http::generate_bucket_name();
+    let renamed = exported.replace(&bucket, &target);
+    for expected_count in [8002, 0] {
+        assert_eq!(import_text(&cluster, &renamed, "").expect_json()["imported_count"], expected_count);
+    }
+    let copy = run_line(&cluster, &format!("export - --bucket {target}")).expect_success();
+    assert!(list_object_lines(&copy) == list_object_lines(&renamed));
 }

@@ -274,3 +274,13 @@ async fn serve_shards_health_and_reflection() {
     let response = responses.unwrap().into_inner().message().await.unwrap();
     assert!(format!("{response:?}").contains("zonemeta.v1.Metadata"));
 }
+
+#[tokio::test]
+async fn turn_on_versioning() {
+    let (cluster, bucket) = (get_shared_cluster(), "grpc-updated");
+    let mut client = MetadataClient::new(connect_channel(&cluster).await);
+    call_method!(client.create_bucket(CreateBucketRequest { bucket: bucket })).unwrap();
+    let updated =
+        call_method!(client.update_bucket(UpdateBucketRequest { bucket: bucket, versioning: true }));
+    assert!(updated.unwrap().versioning);
+}

@@ -174,3 +174,36 @@ fn abort_delayed_write_whose_lookup_preceded_the_creation_of_its_bucket() {
     client.get_object(&bucket, "key").expect_error(404, "no_such_key");
     client.put_object(&bucket, "key", older_id).expect_success();
 }
+
+#[test]
+fn keep_versions_of_clients_that_cached_the_bucket_before_its_update() {
+    let cluster = get_shared_cluster();
+    let proxy = crate::proxy::Proxy::start(&cluster);
+    let clients = [0, 1, 2].map(|index| cluster.connect_http(index));
+    let bucket = clients[0].create_bucket();
+    let put_through_each_node = || {
+        for client in &clients {
+            client.put_object(&bucket, "key", json!({})).expect_version();
+        }
+    };
+    let update_bucket = |name: &str, value| {
+        clients[0].call_operation("update_bucket", json!({ "bucket": bucket, name: value }))
+    };
+    assert_eq!(update_bucket("versioning", json!(false)).expect_success()["versioning"], false);
+    put_through_each_node();
+
+    let arguments = ["bucket", "update", &bucket, "--versioning", "--json", "--endpoint", &proxy.address];
+    let updated = cluster.run_cli(&arguments).expect_json();
+    put_through_each_node();
+    let listing = clients[0].call_operation("list_versions", json!({ "bucket": bucket })).expect_success();
+    assert_eq!(listing["versions"].as_array().unwrap().len(), 4);
+    assert_eq!(
+        clients[1].call_operation("get_bucket", json!({ "bucket": bucket })).expect_success(),
+        updated
+    );
+    assert_eq!(update_bucket("versioning", json!(true)).expect_success(), updated);
+    update_bucket("versioning", json!(false)).expect_invalid_argument(&["versioning", "not off"]);
+    update_bucket("stripe_count", json!(4)).expect_invalid_argument(&["stripe_count"]);
+    let request = json!({ "bucket": "absent", "versioning": true });
+    clients[0].call_operation("update_bucket", request).expect_error(404, "no_such_bucket");
+}

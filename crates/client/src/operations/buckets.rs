@@ -1,7 +1,7 @@
 //! The operations on buckets.
 
 use zonemeta_protocol::limits::{MAX_VERSION_FLOOR, validate_range};
-use zonemeta_protocol::{BucketOptions, BucketSummary, Error, Operation, Output};
+use zonemeta_protocol::{BucketOptions, BucketSummary, BucketUpdate, Error, Operation, Output};
 
 use crate::client::{Client, execute_typed};
 
@@ -23,6 +23,11 @@ impl Client {
 
     pub async fn get_bucket(&self, bucket: &str) -> Result<BucketSummary, Error> {
         execute_typed!(self, Operation::GetBucket { bucket: bucket.to_owned() }, Output::Bucket)
+    }
+
+    /// Returns once no write can follow the previous settings. After `outcome_unknown`, repeat it.
+    pub async fn update_bucket(&self, bucket: &str, update: BucketUpdate) -> Result<BucketSummary, Error> {
+        execute_typed!(self, Operation::UpdateBucket { bucket: bucket.to_owned(), update }, Output::Bucket)
     }
 
     pub async fn delete_bucket(&self, bucket: &str) -> Result<(), Error> {

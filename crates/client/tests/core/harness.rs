@@ -30,13 +30,7 @@ impl Sent {
     }
 
     pub fn get_bucket_id(&self) -> u32 {
-        let position = match self.get_shard_request() {
-            ShardRequest::Get { position } | ShardRequest::GetOutcome { position, .. } => position,
-            ShardRequest::Write(write) => &write.position,
-            ShardRequest::Scan(scan) => &scan.range.start,
-            request => panic!("unexpected {request:?}"),
-        };
-        position.split().unwrap().1.0
+        self.get_shard_request().get_position().unwrap().split().unwrap().1.0
     }
 }
 

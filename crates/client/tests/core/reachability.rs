@@ -129,8 +129,8 @@ fn suspect_leader_promptly_after_partition_has_delayed_its_only_answer() {
 
 #[test]
 fn get_bucket_without_controller_only_if_shard_confirms_it() {
-    // The client has cached ID 1.
-    let get_bucket = |current_id| {
+    // The client has cached ID 1. Without `shard_settings`, the nodes run 0.3.0.
+    let get_bucket = |current_id, shard_settings: Option<BucketSettings>| {
         let mut harness = Harness::new();
         let mut entry = build_entry(&[1], Some(2));
         entry.current.as_mut().unwrap().is_versioned = true;
@@ -138,7 +138,13 @@ fn get_bucket_without_controller_only_if_shard_confirms_it() {
         while let Some(sent) = harness.wait_for_request() {
             let result = match sent.request.body {
                 RequestBody::Shard(ShardId(0 | 1), _) => Err(Rejection::NotLeader { leader: None }),
-                RequestBody::Shard(..) if sent.get_bucket_id() == current_id => Ok(Reply::Record(None)),
+                RequestBody::Shard(_, ShardRequest::Bucket(_)) if shard_settings.is_none() => {
+                    Err(Rejection::InvalidArgument(String::new()))
+                }
+                RequestBody::Shard(..) if sent.get_bucket_id() == current_id => Ok(shard_settings
+                    .clone()
+                    .map(Box::new)
+                    .map_or(Reply::Record(None), Reply::BucketSettings)),
                 RequestBody::Shard(..) => Err(Rejection::BucketDeleted),
                 _ => Ok(Reply::CachedBucket(Some(Box::new(entry.clone())))),
             };
@@ -146,9 +152,14 @@ fn get_bucket_without_controller_only_if_shard_confirms_it() {
         }
         harness.results.pop_front().unwrap().0
     };
-    assert!(matches!(get_bucket(1), Ok(Output::Bucket(bucket)) if !bucket.versioning));
-    assert!(matches!(get_bucket(2), Ok(Output::Bucket(bucket)) if bucket.versioning));
-    assert_eq!(get_bucket(3).unwrap_err().code, ErrorCode::RetryLater);
+    for settings in [None, Some(BucketSettings::default())] {
+        assert!(matches!(get_bucket(1, settings.clone()), Ok(Output::Bucket(bucket)) if !bucket.versioning));
+        assert!(matches!(get_bucket(2, settings.clone()), Ok(Output::Bucket(bucket)) if bucket.versioning));
+        assert_eq!(get_bucket(3, settings).unwrap_err().code, ErrorCode::RetryLater);
+    }
+    let updated = Some(BucketSettings { generation: 5, versioning: true });
+    assert_eq!(get_bucket(1, updated.clone()).unwrap_err().code, ErrorCode::RetryLater);
+    assert!(matches!(get_bucket(2, updated), Ok(Output::Bucket(bucket)) if bucket.versioning));
 }
 
 /// Only the leader, on its standbys, serves the shard. Both other voters are cut off from it.

@@ -1,7 +1,7 @@
 //! The operations on buckets.
 
 use zonemeta_protocol::limits::{MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH, MAX_VERSION_FLOOR};
-use zonemeta_protocol::{BucketOptions, BucketSummary, Operation};
+use zonemeta_protocol::{BucketOptions, BucketSummary, BucketUpdate, Operation};
 
 use super::define_endpoints;
 use crate::grpc::{convert_fields, convert_values, proto};
@@ -10,6 +10,7 @@ use crate::request::{define_request, narrow_integer};
 define_endpoints! {
     "create_bucket"(CreateBucketRequest), CreateBucket -> Empty: Empty {} => ();
     "get_bucket"(GetBucketRequest), GetBucket -> Bucket: Bucket(bucket) => bucket;
+    "update_bucket"(UpdateBucketRequest), UpdateBucket -> Bucket: Bucket(bucket) => bucket;
     "delete_bucket"(DeleteBucketRequest), DeleteBucket -> Empty: Empty {} => ();
     "list_buckets"(ListBucketsRequest), ListBuckets -> BucketList: Buckets { buckets } => buckets;
 }
@@ -33,6 +34,11 @@ define_request! {
 }
 
 define_request! { GetBucketRequest { bucket: String } => Operation::GetBucket { bucket } }
+
+define_request! {
+    UpdateBucketRequest { bucket: String, versioning: Option<bool> } =>
+        Operation::UpdateBucket { bucket, update: BucketUpdate { versioning } }
+}
 
 define_request! { DeleteBucketRequest { bucket: String } => Operation::DeleteBucket { bucket } }
 

@@ -91,6 +91,31 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
                 state: BucketState::Open,
             }),
         ),
+        (
+            Role::Administrator,
+            to_shard(ShardRequest::Bucket(Box::new(BucketRequest {
+                position: Default::default(),
+                layout,
+                command: BucketCommand::MergeDescriptor(Default::default()),
+            }))),
+        ),
+        (
+            Role::Administrator,
+            to_controller(ControlRequest::BeginBucketUpdate {
+                name: name(),
+                bucket_id,
+                last_generation: 1,
+                update: Default::default(),
+            }),
+        ),
+        (
+            Role::Administrator,
+            to_controller(ControlRequest::FinishBucketUpdate {
+                name: name(),
+                bucket_id,
+                settings: Default::default(),
+            }),
+        ),
         (Role::Administrator, to_shard(ShardRequest::StartVerification)),
         (
             Role::Administrator,
