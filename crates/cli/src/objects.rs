@@ -209,7 +209,7 @@ async fn relocate_object(session: &Session, arguments: RelocateArguments) -> Res
         ("revision", relocated.revision.to_string()),
         ("request_id", relocated.request_id.to_string()),
     ]);
-    session.print_result(Output::Relocated(relocated), &text)
+    session.print_result(Output::Revised(relocated), &text)
 }
 
 async fn get_outcome(session: &Session, arguments: OutcomeArguments) -> Result<()> {

@@ -132,7 +132,7 @@ impl SuccessBody {
             }),
             Output::Page(page) => SuccessBody::Page(page),
             Output::Bucket(bucket) => SuccessBody::Bucket(bucket),
-            Output::Relocated(relocated) => SuccessBody::Revised(relocated),
+            Output::Revised(relocated) => SuccessBody::Revised(relocated),
             Output::Imported(imported) => SuccessBody::Imported(imported),
             Output::UploadWritten(written) => SuccessBody::UploadWritten(written),
             Output::Versions(page) => SuccessBody::Versions {

@@ -72,7 +72,7 @@ impl HotPath for Output {
     #[inline]
     fn is_on_hot_path(&self) -> bool {
         use Output::*;
-        matches!(self, Done | Written(_) | Relocated(_) | Imported(_) | UploadWritten(_) | Outcome(_))
+        matches!(self, Done | Written(_) | Revised(_) | Imported(_) | UploadWritten(_) | Outcome(_))
             || matches!(self, Record(_) | Page(_) | Versions(_) | Uploads(_) | Parts(_) | Garbage(_))
     }
 }

@@ -156,7 +156,7 @@ fn get_write(operation: &Operation) -> Option<(Condition, Mutation)> {
 fn convert_result(call: &RecordedCall) -> Option<WriteResult> {
     let (version, revision) = match (&call.result, get_write(&call.operation)) {
         (Ok(Output::Written(written)), _) => (written.version, written.version),
-        (Ok(Output::Relocated(relocated)), _) => (relocated.version, relocated.revision),
+        (Ok(Output::Revised(relocated)), _) => (relocated.version, relocated.revision),
         (Ok(Output::UploadWritten(written)), _) => (written.upload_id, 0),
         (Ok(Output::Imported(imported)), Some((_, Mutation::Import(import)))) if imported.is_imported => {
             (import.record.version, 0)

@@ -45,7 +45,7 @@ impl Client {
         execute_typed!(
             self,
             Operation::from_mutation(target, Mutation::Relocate(relocation)),
-            Output::Relocated
+            Output::Revised
         )
     }
 

@@ -45,7 +45,7 @@ fn get_upload_id(mutation: &Mutation) -> u64 {
 fn build_output(mutation: &Mutation, version: u64, revision: u64, request_id: RequestId) -> Output {
     match mutation.get_output_kind() {
         WriteOutputKind::Written => Output::Written(Written { version, request_id }),
-        WriteOutputKind::Revised => Output::Relocated(Revised { version, revision, request_id }),
+        WriteOutputKind::Revised => Output::Revised(Revised { version, revision, request_id }),
         WriteOutputKind::Imported => Output::Imported(Imported { is_imported: true, request_id }),
         WriteOutputKind::UploadWritten => {
             Output::UploadWritten(UploadWritten { upload_id: version, request_id })

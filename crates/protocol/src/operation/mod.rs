@@ -45,7 +45,7 @@ pub enum Operation {
     ListObjects(ListObjects),
     /// Returns `Record`. A delete marker is `no_such_key`.
     GetVersion { bucket: String, key: String, version: u64 },
-    /// Returns `Relocated` for a relocation, `Imported` for an import, `UploadWritten` for a write that leaves
+    /// Returns `Revised` for a new revision, `Imported` for an import, `UploadWritten` for a write that leaves
     /// an upload open or aborts it, and `Written` otherwise.
     Write { target: WriteTarget, mutation: Box<Mutation> },
     /// Returns `Versions`.
@@ -172,7 +172,7 @@ pub enum Output {
     Record(Record),
     Page(#[serde(with = "crate::forwarding::BinaryPage")] Page),
     Bucket(BucketSummary),
-    Relocated(Revised),
+    Revised(Revised),
     Imported(Imported),
     UploadWritten(UploadWritten),
     Versions(VersionPage),

@@ -91,7 +91,7 @@ impl KnownKey {
                 self.versions.push((import.record.version, import.record.revision))
             }
             (_, Output::Written(written)) => self.versions.push((written.version, written.version)),
-            (_, Output::Relocated(relocated)) => self.versions.push((relocated.version, relocated.revision)),
+            (_, Output::Revised(relocated)) => self.versions.push((relocated.version, relocated.revision)),
             (Mutation::CreateUpload { .. }, Output::UploadWritten(written)) => {
                 self.uploads.push((written.upload_id, BTreeMap::new()))
             }
