@@ -76,3 +76,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The clock of {{ $labels.instance }} differs from its peers' by {{ $value }} ms."}
+      - alert: ZonemetaGarbageHoldStalled
+        expr: sum(zonemeta_garbage_holds{state="stalled"}) > 0
+        labels: {severity: warning}
+        annotations: {summary: "An unfinished backup has stopped renewing its garbage hold. See `zonemeta admin holds list`."}
+      - alert: ZonemetaGarbageHeldAfterRecovery
+        expr: sum(zonemeta_garbage_holds{state="recovery"}) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Recovered shards list no garbage. See `zonemeta admin holds list`."}

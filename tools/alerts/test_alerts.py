@@ -50,6 +50,9 @@ CASES = {
     "http_overload": ({1: HEALTHY | {"zonemeta_http_rejections_total": INCREASING}}, ["Overloaded"]),
     "one_burst": ({1: HEALTHY | {"zonemeta_http_rejections_total": "0+0x2 600+0x6"}}, []),
     "slow_writes": ({1: HEALTHY | {'zonemeta_write_seconds_bucket,le="0.032"': ZERO}}, ["SlowWrites"]),
+    "finished_hold": ({1: HEALTHY | {'zonemeta_garbage_holds,state="finished"': ONE}}, []),
+    "stalled_hold": ({1: HEALTHY | {'zonemeta_garbage_holds,state="stalled"': ONE}}, ["GarbageHoldStalled"]),
+    "recovery_hold": ({1: HEALTHY | {'zonemeta_garbage_holds,state="recovery"': ONE}}, ["GarbageHeldAfterRecovery"]),
     "full_disk": ({1: HEALTHY | {'zonemeta_rejections_total,reason="insufficient_storage"': INCREASING}}, ["DiskFull"]),
 }
 

@@ -33,6 +33,12 @@ pub struct ConfigureArguments {
     /// Balance by load only while the busiest node serves this many lookups per second and core
     #[arg(long, value_name = "RATE")]
     min_balanced_load: Option<u32>,
+    /// List a released location as garbage only after this long
+    #[arg(long, value_name = "SECONDS")]
+    garbage_grace_period_s: Option<u64>,
+    /// Keep the outcome of a request ID for this long
+    #[arg(long, value_name = "SECONDS")]
+    outcome_retention_s: Option<u64>,
     /// Print the first changes that would follow, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -48,6 +54,8 @@ pub async fn configure_cluster(session: &Session, arguments: &ConfigureArguments
         max_repair_mib_s: arguments.max_repair_mib_s,
         max_shard_size_mib: arguments.max_shard_size_mib,
         min_balanced_load: arguments.min_balanced_load,
+        garbage_grace_period_s: arguments.garbage_grace_period_s,
+        outcome_retention_s: arguments.outcome_retention_s,
     };
     let status = match ClusterChange::Configure(settings) {
         change if arguments.dry_run => return print_dry_run(session, change).await,

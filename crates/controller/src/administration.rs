@@ -38,9 +38,13 @@ impl ControlMachine {
             if !is_dry_run {
                 self.cluster_version = version;
                 self.write_row(rows::encode_cluster_version(version));
+                self.raise_policy_version();
             }
         }
         let (node_changes, settings) = self.evaluate_change(change)?;
+        // The periods have a row of their own.
+        let periods = self.configure_periods(context, settings.get_periods(), is_dry_run)?;
+        let settings = settings.with_periods(Default::default());
         if !is_dry_run && (!node_changes.is_empty() || settings != self.settings) {
             self.settings = settings;
             self.write_row(rows::encode_settings(&settings));
@@ -56,7 +60,7 @@ impl ControlMachine {
         let mut status = PlacementStatus {
             cluster_version: self.cluster_version,
             last_node_id: self.topology.get_last_node_id(),
-            settings: settings.fill_from(get_default_settings()),
+            settings: settings.with_periods(periods).fill_from(get_default_settings()),
             is_awaiting_reports: self.measurements.is_awaiting_first_reports(now),
             planned_changes: self.planning.latest_plan.clone(),
             ..PlacementStatus::default()

@@ -17,6 +17,7 @@ mod purge_schedule;
 mod reconciliation;
 mod recovery;
 mod resumption_schedule;
+mod retention;
 mod rows;
 mod topology;
 mod version_bases;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
     BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, ERA_SHIFT, Error,
-    ErrorCode, Feature, MAX_NODE_COUNT, MonotonicTime, NodeMode, Operation, PlacementRequest,
+    ErrorCode, Feature, HoldCounts, MAX_NODE_COUNT, MonotonicTime, NodeMode, Operation, PlacementRequest,
     PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply, ShardId, ShardRequest, SigningKey,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
@@ -24,6 +24,7 @@ use crate::pending_fences::PendingFences;
 use crate::planning::Planning;
 use crate::reconciliation::ReconciliationProgress;
 use crate::resumption_schedule::ResumptionSchedule;
+use crate::retention::Retention;
 use crate::rows::{self, Row, StoredState};
 use crate::topology::{MapChange, Topology};
 
@@ -77,6 +78,7 @@ pub struct ControlMachine {
     pub(crate) measurements: Measurements,
     pub(crate) arbiter_reports: ArbiterReports,
     pub(crate) planning: Planning,
+    pub(crate) retention: Retention,
     /// Whether no earlier leader has committed a proposal.
     pub(crate) is_new_cluster: bool,
     pub(crate) epoch_progress: EpochProgress,
@@ -116,6 +118,7 @@ impl ControlMachine {
             measurements: Measurements::default(),
             arbiter_reports: ArbiterReports::default(),
             planning: Planning::default(),
+            retention: Retention::default(),
             is_new_cluster: machine_state.is_empty(),
             epoch_progress: EpochProgress::default(),
             reconciliation: ReconciliationProgress::default(),
@@ -148,6 +151,9 @@ impl ControlMachine {
             | ControlRequest::BeginBucketUpdate { .. }
                 if self.is_reconciling() =>
             {
+                return context.effects.responses.push((reply_id, Err(Rejection::RECONCILING)));
+            }
+            ControlRequest::CreateBucket { ref name, .. } if !self.prepare_held_name(context, name) => {
                 return context.effects.responses.push((reply_id, Err(Rejection::RECONCILING)));
             }
             request => Some(self.evaluate_request(context, request)),
@@ -259,6 +265,13 @@ impl ControlMachine {
             }
             ControlRequest::ReportReconciliation { descriptor, catalog_era, report } => {
                 self.handle_reconciliation_report(context, descriptor, *catalog_era, report)?;
+                return Ok(ControlResponse::Done);
+            }
+            ControlRequest::Hold(request) => {
+                return self.evaluate_hold_request(context, (**request).clone()).map(ControlResponse::Hold);
+            }
+            ControlRequest::ReportRetention { descriptor, version } => {
+                self.handle_retention_report(context, descriptor, *version)?;
                 return Ok(ControlResponse::Done);
             }
             ControlRequest::ReportDamage { node_id, shard_ids } => {
@@ -390,6 +403,7 @@ impl ControlMachine {
 
     fn finish_loading(&mut self, context: &mut MachineContext<'_>, stored: StoredState) {
         self.settings = stored.settings;
+        self.retention.load_rows(stored.retention.0, stored.holds.into_iter().map(|hold| hold.0).collect());
         // A recovery can lose changes, whose delayed copies must match no later count.
         self.change_count = stored.change_count.max(self.catalog.counters.get_era() << ERA_SHIFT);
         self.change_tokens = stored.change_tokens;
@@ -470,10 +484,15 @@ impl StateMachine for ControlMachine {
         self.planning.unreported_count
     }
 
+    fn count_holds(&self) -> HoldCounts {
+        self.retention.count_holds()
+    }
+
     fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
         self.start_loading(context);
         if matches!(self.load_state, LoadState::Loaded) {
             self.tick_planning(context);
+            self.tick_retention(context);
             self.tick_epochs(context);
             self.tick_reconciliation(context);
         }

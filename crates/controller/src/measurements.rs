@@ -5,8 +5,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use zonemeta_placement::{DiskSpace, NodeHealth, NodeState};
 use zonemeta_protocol::{
-    LoadReport, MonotonicTime, NodeId, NodeMode, NodeReport, Position, ShardDescriptor, ShardId, ShardLoad,
-    Traffic,
+    LoadReport, MonotonicTime, NodeId, NodeMode, NodeReport, Position, RetentionPeriods, ShardDescriptor,
+    ShardId, ShardLoad, Traffic,
 };
 
 /// A node or a shard without a report for this long counts as down. Reports are due every second.
@@ -208,6 +208,11 @@ impl Measurements {
     pub fn find_max_version(&self, now: MonotonicTime, node_id: NodeId) -> Option<u32> {
         let node = self.nodes.get(&node_id).filter(|node| now - node.reported_at < REPORT_TIMEOUT)?;
         Some(node.report.max_version).filter(|&version| version > 0)
+    }
+
+    /// Also returns those of a node that is down.
+    pub fn get_retention_periods(&self, node_id: NodeId) -> RetentionPeriods {
+        self.nodes.get(&node_id).map(|node| node.report.retention_periods).unwrap_or_default()
     }
 
     pub fn has_reported(&self, node_id: NodeId) -> bool {

@@ -356,6 +356,7 @@ pub(crate) fn get_default_settings() -> ClusterSettings {
         max_repair_mib_s: None,
         max_shard_size_mib: Some(defaults.max_shard_size_bytes >> 20),
         min_balanced_load: Some(defaults.min_balanced_load),
+        ..ClusterSettings::default()
     }
 }
 

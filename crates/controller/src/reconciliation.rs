@@ -95,6 +95,16 @@ impl ControlMachine {
         self.finish_reconciliation(context);
     }
 
+    /// Also adds the child of a split that the map lacks. Returns false if a recovery has superseded `descriptor`.
+    pub(crate) fn merge_reported_descriptor(&mut self, descriptor: &ShardDescriptor) -> Result<bool, Error> {
+        validate_descriptor(descriptor)?;
+        if self.topology.is_newer(descriptor) {
+            self.change_map(vec![MapChange::Shard(descriptor.clone())]);
+        }
+        let mapped = self.topology.get_map().get_group_at(descriptor.id, &descriptor.range.start);
+        Ok(mapped.get_era() == descriptor.get_era())
+    }
+
     pub(crate) fn handle_reconciliation_report(
         &mut self,
         context: &mut MachineContext<'_>,
@@ -102,14 +112,7 @@ impl ControlMachine {
         catalog_era: Option<u64>,
         report: &DescriptorReport,
     ) -> Result<(), Error> {
-        validate_descriptor(descriptor)?;
-        // This also adds the child of a split that the map lacks.
-        if self.topology.is_newer(descriptor) {
-            self.change_map(vec![MapChange::Shard(descriptor.clone())]);
-            self.follow_epoch(context);
-        }
-        let mapped = self.topology.get_map().get_group_at(descriptor.id, &descriptor.range.start);
-        if mapped.get_era() != descriptor.get_era() {
+        if !self.merge_reported_descriptor(descriptor)? {
             return Ok(());
         }
         if catalog_era != Some(self.catalog.era) {

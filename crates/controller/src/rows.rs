@@ -3,16 +3,21 @@
 use std::collections::BTreeMap;
 
 use zonemeta_protocol::{
-    BucketId, CatalogEntry, ClusterSettings, NodeMode, RequestFences, ShardId, UpdateState, codec,
+    BucketId, CatalogEntry, ClusterSettings, HoldState, NodeMode, RequestFences, ShardId, UpdateState, codec,
     declare_stored_types,
 };
 use zonemeta_replication::row_keys::encode_shard_key;
 use zonemeta_storage::{RowReader, ScanStep, StorageResult};
 
 use crate::counters::Counters;
+use crate::retention::{RetentionState, StoredHold};
 use crate::topology::{MapChange, Subject};
 
-declare_stored_types!("rows", [Counters, MapChange, Subject], nested_enums = [NodeMode]);
+declare_stored_types!(
+    "rows",
+    [Counters, MapChange, Subject, RetentionState, StoredHold],
+    nested_enums = [HoldState, NodeMode]
+);
 
 const SETTINGS_KIND: u8 = 1;
 /// The latest change of each node and shard, with its version.
@@ -28,6 +33,8 @@ const LEGACY_COUNTERS_KIND: u8 = 20;
 const CHANGE_COUNT_KIND: u8 = 24;
 const CHANGE_TOKENS_KIND: u8 = 25;
 const REMOVED_ADDRESS_KIND: u8 = 28;
+const RETENTION_KIND: u8 = 36;
+const HOLD_KIND: u8 = 37;
 
 /// A key and a value.
 pub(crate) type Row = (Vec<u8>, Vec<u8>);
@@ -44,6 +51,8 @@ pub(crate) struct StoredState {
     /// Without their signatures.
     pub entries: Vec<CatalogEntry>,
     pub pending_fences: Vec<(String, RequestFences)>,
+    pub retention: codec::Tagged<RetentionState>,
+    pub holds: Vec<codec::Tagged<StoredHold>>,
 }
 
 fn encode_row_key(kind: u8, name: &[u8]) -> Vec<u8> {
@@ -144,6 +153,18 @@ pub(crate) fn encode_map_change(change: &(u64, MapChange)) -> Row {
     )
 }
 
+pub(crate) fn encode_retention_state(state: &RetentionState) -> Row {
+    (encode_row_key(RETENTION_KIND, &[]), codec::encode_stored(&codec::Tagged(state)))
+}
+
+pub(crate) fn encode_hold_key(hold_id: u64) -> Vec<u8> {
+    encode_row_key(HOLD_KIND, &hold_id.to_be_bytes())
+}
+
+pub(crate) fn encode_hold(stored: &StoredHold) -> Row {
+    (encode_hold_key(stored.hold.hold_id), codec::encode_stored(&codec::Tagged(stored)))
+}
+
 pub(crate) fn load_state(reader: &dyn RowReader) -> StorageResult<StoredState> {
     Ok(StoredState {
         settings: load_rows(reader, SETTINGS_KIND)?.pop().unwrap_or_default(),
@@ -156,6 +177,8 @@ pub(crate) fn load_state(reader: &dyn RowReader) -> StorageResult<StoredState> {
         map_changes: load_rows(reader, MAP_CHANGE_KIND)?,
         entries: load_entries(reader)?,
         pending_fences: load_rows(reader, PENDING_FENCES_KIND)?,
+        retention: load_rows(reader, RETENTION_KIND)?.pop().unwrap_or_default(),
+        holds: load_rows(reader, HOLD_KIND)?,
     })
 }
 

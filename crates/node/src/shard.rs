@@ -96,6 +96,10 @@ impl Shard {
         self.service.as_ref().map_or(0, Service::get_unreported_count)
     }
 
+    pub fn count_holds(&self) -> zonemeta_protocol::HoldCounts {
+        self.service.as_ref().map(Service::count_holds).unwrap_or_default()
+    }
+
     /// Whether the shard holds no part of its worker's budgets.
     pub fn is_quiescent(&self) -> bool {
         let is_idle = |service: &Service| !service.has_callers() && service.proposal_samples.is_empty();

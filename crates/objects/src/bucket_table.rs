@@ -14,6 +14,7 @@ use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
 use crate::machine::ObjectMachine;
 use crate::pipeline::{Sequence, Sequenced};
 use crate::reconciliation::ReconciledState;
+use crate::retention_policy::StoredPolicy;
 use crate::rows::{BUCKET_FAMILY, encode_position_key, visit_rows};
 use crate::tombstone_retention::{self, RetentionTable};
 
@@ -51,7 +52,7 @@ impl BucketTable {
                 }
             } else if RetentionTable::is_own_row(key) {
                 table.retention.load_row(value)?;
-            } else {
+            } else if !StoredPolicy::is_own_row(key) {
                 // A row that was added for a split that then failed is never updated.
                 let (bucket_id, descriptor) = BucketDescriptor::decode_row(value)?;
                 let bucket = table.stored.entry(bucket_id).or_default();

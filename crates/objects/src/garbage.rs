@@ -1,8 +1,8 @@
 //! Lists and acknowledges garbage (safety rule 13).
 //!
 //! A write that drops a reference stores the locations in a garbage row, without reading the key's other rows.
-//! A listing subtracts what the key still references or has referenced again, and what a row within the grace
-//! period holds. Each of those is listed later from a row of its own, so the subtraction leaks nothing.
+//! A listing subtracts what the key still references or has referenced again, and the locations of a row that is held
+//! or within the grace period. Each of those is listed later from a row of its own, so the subtraction leaks nothing.
 
 use zonemeta_protocol::{
     ListEntry, Location, Operation, Position, Reply, ScanRequest, ScanResponse, ShardRequest, Uuid,
@@ -32,11 +32,12 @@ pub(crate) struct GarbageScan {
     empty_rows: Vec<(Position, Uuid)>,
 }
 
-/// Tells whether a garbage row is old enough to be listed.
+/// Tells whether a garbage row is old enough to be listed, and older than every hold.
 #[derive(Clone, Copy)]
 pub(crate) struct AgeFilter {
     time: ShardTime,
     min_age_ms: u64,
+    hold_start_ms: u64,
 }
 
 impl AgeFilter {
@@ -48,14 +49,20 @@ impl AgeFilter {
         // The row has the time of the write's evaluation, and readers got its locations until the commit.
         let committed_at_ms = garbage.superseded_at_ms.max(self.time.start_ms) + MAX_COMMIT_TIME_MS;
         self.time.now_ms.saturating_sub(committed_at_ms) >= self.min_age_ms
+            && garbage.superseded_at_ms < self.hold_start_ms
     }
 }
 
 impl ObjectMachine {
-    /// Returns the filter of the grace period.
-    pub(crate) fn build_age_filter(&mut self, context: &MachineContext<'_>) -> AgeFilter {
+    /// Returns the filter of the grace period, for the bucket of `position`.
+    pub(crate) fn build_age_filter(
+        &mut self,
+        context: &MachineContext<'_>,
+        position: &Position,
+    ) -> AgeFilter {
         self.advance_clock(context);
-        AgeFilter { time: self.clock.time, min_age_ms: self.garbage_grace_period_ms }
+        let hold_start_ms = self.find_hold_start_ms(context, get_bucket_id(position));
+        AgeFilter { time: self.clock.time, min_age_ms: self.garbage_grace_period_ms, hold_start_ms }
     }
 
     pub(crate) fn start_garbage_scan(
@@ -65,7 +72,7 @@ impl ObjectMachine {
         scan: ScanRequest,
         min_age_ms: Option<u64>,
     ) {
-        let filter = self.build_age_filter(context).with_min_age(min_age_ms);
+        let filter = self.build_age_filter(context, &scan.range.start).with_min_age(min_age_ms);
         let (shard_end, memory) = (self.range.end.clone(), self.memory.clone());
         start_snapshot_read(context, reply_id, move |reader| {
             let (response, empty_rows) = scan_garbage(reader, &scan, &shard_end, filter)?;

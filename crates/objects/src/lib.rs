@@ -12,6 +12,7 @@
 //! | `key_change` | The row changes of every change of a key's versions and parts |
 //! | `version_counter` | The next version, and the recovery epoch that bounds it |
 //! | `garbage`, `extents` | Listing and acknowledgement of released locations |
+//! | `retention_policy` | Garbage holds, and the retention periods of the cluster |
 //! | `tombstones`, `tombstone_retention` | What an import may not restore unasked, and for how long that is known |
 //! | `buckets` | Bucket fences, tombstones and the emptiness check |
 //! | `reconciliation` | The catalog's bucket IDs after a recovery from a lost quorum |
@@ -45,6 +46,7 @@ mod record_row;
 mod records;
 mod related_rows;
 mod relocated_bytes;
+mod retention_policy;
 pub mod rows;
 mod scan;
 mod shard_time;

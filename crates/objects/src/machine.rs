@@ -27,8 +27,9 @@ use crate::lookup::{KeyAction, KeyRequest, KeyWrite, Lookup, QUEUE_REJECTION};
 use crate::machine_state::{MachineState, StateExtension};
 use crate::memory::{RequestMemory, Reservation};
 use crate::outcome_filter::OutcomeFilter;
-use crate::pipeline::{Pipeline, Waiter};
+use crate::pipeline::{Pipeline, Sequenced, Waiter};
 use crate::record_row::slice_record;
+use crate::retention_policy::StoredPolicy;
 use crate::rows::{self, RECORD_FAMILY, StoredOutcome};
 use crate::shard_time::ShardClock;
 use crate::sweep::{Sweep, SweepStep};
@@ -39,9 +40,9 @@ const IDLE_PROPOSAL_INTERVAL_MS: u64 = 60_000;
 
 #[derive(Clone, Debug)]
 pub struct ObjectSettings {
-    /// The age in shard time at which a request ID expires.
+    /// The age in shard time at which a request ID expires, unless the shard has a policy that sets it.
     pub outcome_retention: Duration,
-    /// The age in shard time at which garbage is listed by default.
+    /// The age in shard time at which garbage is listed by default, with the same exception.
     pub garbage_grace_period: Duration,
     pub signing_key: SigningKey,
     pub memory: RequestMemory,
@@ -49,7 +50,7 @@ pub struct ObjectSettings {
 
 #[expect(clippy::large_enum_variant, reason = "each result is boxed as a ReadOutput")]
 pub(crate) enum ReadResult {
-    Buckets(BucketTable),
+    Buckets(BucketTable, StoredPolicy),
     Reply(ReplyId, Reserved<Reply>),
     /// The range of the watch has no record below the position.
     ObjectScan(ReplyId, Reserved<Reply>, WatchId, Position),
@@ -140,6 +141,7 @@ pub struct ObjectMachine {
     pub(crate) tombstones_since_ms: Option<u64>,
     pub(crate) clock: ShardClock,
     pub(crate) garbage_grace_period_ms: u64,
+    pub(crate) policy: Sequenced<StoredPolicy>,
     pub(crate) pipeline: Pipeline,
     /// `None` for a deleted record.
     pub(crate) in_flight_records: InFlightRows<Position, Option<Bytes>>,
@@ -175,6 +177,7 @@ impl ObjectMachine {
             tombstones_since_ms: state.tombstones_since_ms,
             clock: ShardClock::new(state.time, settings.outcome_retention),
             garbage_grace_period_ms: settings.garbage_grace_period.as_millis() as u64,
+            policy: Sequenced::default(),
             pipeline: Pipeline::new(state.time),
             in_flight_records: InFlightRows::new(),
             in_flight_outcomes: InFlightRows::new(),
@@ -224,7 +227,8 @@ impl ObjectMachine {
             self.load_state = LoadState::Loading(Vec::new());
             let range = self.range.clone();
             start_read(context, move |reader| {
-                BucketTable::load_rows(reader, &range).map(ReadResult::Buckets)
+                let policy = StoredPolicy::load_row(reader, &range.start)?;
+                Ok(ReadResult::Buckets(BucketTable::load_rows(reader, &range)?, policy))
             });
         }
         matches!(self.load_state, LoadState::Loaded)
@@ -253,6 +257,12 @@ impl ObjectMachine {
         match request {
             ShardRequest::EnterEpoch { epoch, .. } => self.commit_epoch(context, reply_id, epoch),
             ShardRequest::Reconcile(request) => self.reconcile_buckets(context, reply_id, *request),
+            ShardRequest::SetRetention(request) => self.set_retention(context, reply_id, *request),
+            ShardRequest::Scan(ScanRequest { kind: ScanKind::Garbage { .. }, .. })
+                if self.needs_policy(context) =>
+            {
+                context.effects.responses.push((reply_id, Err(Rejection::RECONCILING)));
+            }
             _ if self.needs_reconciliation(context) => {
                 context.effects.responses.push((reply_id, Err(Rejection::RECONCILING)));
             }
@@ -374,7 +384,10 @@ impl StateMachine for ObjectMachine {
         output: ReadOutput,
     ) -> StorageResult<()> {
         match *output.downcast().expect("every read job returns a ReadResult") {
-            ReadResult::Buckets(buckets) => self.handle_buckets(context, buckets)?,
+            ReadResult::Buckets(buckets, policy) => {
+                self.adopt_policy(context, Sequenced::from_applied(policy));
+                self.handle_buckets(context, buckets)?
+            }
             ReadResult::Reply(reply_id, reply) => {
                 context.effects.responses.push((reply_id, reply.map(|(reply, _)| reply)))
             }
@@ -449,6 +462,7 @@ impl StateMachine for ObjectMachine {
         if is_loaded {
             self.copy_descriptor(start);
             self.write_reconciled_state(start);
+            self.write_policy_row(start);
             self.write_retention_row(start);
         }
         is_loaded
@@ -458,6 +472,7 @@ impl StateMachine for ObjectMachine {
         self.advance_clock(context);
         let is_idle = self.pipeline.get_last_sequence() == self.pipeline.get_applied_sequence();
         let unreplicated_ms = self.clock.time.now_ms - self.pipeline.get_applied_time().now_ms;
+        self.tick_policy(context);
         self.advance_sweep(context);
         self.directories.handle_tick();
         if (self.needs_reconciliation(context) || self.buckets.may_differ_from_catalog)

@@ -153,6 +153,18 @@ impl Pipeline {
         }
     }
 
+    pub fn run_when_applied(
+        &mut self,
+        effects: &mut MachineEffects,
+        sequence: Sequence,
+        operation: Operation,
+    ) {
+        match self.find_waiters(sequence) {
+            Some(waiters) => waiters.push(Waiter::Operation(Box::new(operation))),
+            None => effects.operations.push(operation),
+        }
+    }
+
     /// Marks the oldest unapplied proposal as applied, and returns its waiters.
     pub fn advance_applied(&mut self) -> Vec<Waiter> {
         let unapplied = self.unapplied.pop_front().expect("handle_applied follows take_proposal");

@@ -10,7 +10,7 @@ use zonemeta_replication::{MachineContext, ReplyId};
 
 use crate::machine::ObjectMachine;
 use crate::machine_state::MAX_LOST_VERSION_COUNT;
-use crate::pipeline::{Sequenced, Waiter};
+use crate::pipeline::Sequenced;
 use crate::rows::{BUCKET_FAMILY, RowKey, encode_position_key};
 
 /// Follows the shard's start in the row key. No other key of the family has these bytes after its stripe prefix.
@@ -155,9 +155,6 @@ impl ObjectMachine {
             catalog_era,
             report: report.unwrap_or_default(),
         };
-        match self.pipeline.find_waiters(self.pipeline.get_last_sequence()) {
-            Some(waiters) => waiters.push(Waiter::Operation(Box::new(request.into()))),
-            None => context.effects.operations.push(request.into()),
-        }
+        self.pipeline.run_when_applied(context.effects, self.pipeline.get_last_sequence(), request.into());
     }
 }

@@ -114,7 +114,8 @@ impl ObjectMachine {
         position: Position,
         mut query: KeyQuery,
     ) {
-        let age_filter = self.build_age_filter(context);
+        let age_filter = matches!(query, KeyQuery::FilterGarbage { .. })
+            .then(|| self.build_age_filter(context, &position));
         start_snapshot_read(
             context,
             reply_id,
@@ -131,8 +132,8 @@ impl ObjectMachine {
                         )?)
                     }
                     KeyQuery::FilterGarbage { ref mut locations, min_age_ms } => {
-                        let (candidates, filter) =
-                            (locations.iter().collect(), age_filter.with_min_age(min_age_ms));
+                        let filter = age_filter.expect("the query is FilterGarbage").with_min_age(min_age_ms);
+                        let candidates = locations.iter().collect();
                         find_excluded_bytes(reader, &position, &candidates, filter)?.map_or(
                             Reply::Done,
                             |excluded| {

@@ -106,6 +106,8 @@ impl ShardTime {
 pub(crate) struct ShardClock {
     pub time: ShardTime,
     retention_ms: u64,
+    /// The horizon stands still until `retention_ms` is known to be that of the cluster.
+    is_expiry_enabled: bool,
     /// The instant up to which monotonic time is accounted for.
     advanced_until: Option<MonotonicTime>,
 }
@@ -113,7 +115,12 @@ pub(crate) struct ShardClock {
 impl ShardClock {
     pub fn new(time: ShardTime, retention: Duration) -> ShardClock {
         let retention_ms = u64::try_from(retention.as_millis()).unwrap_or(u64::MAX);
-        ShardClock { time, retention_ms, advanced_until: None }
+        ShardClock { time, retention_ms, is_expiry_enabled: false, advanced_until: None }
+    }
+
+    /// `None` keeps the retention.
+    pub fn enable_expiry(&mut self, retention_ms: Option<u64>) {
+        (self.retention_ms, self.is_expiry_enabled) = (retention_ms.unwrap_or(self.retention_ms), true);
     }
 
     pub fn get_retention_ms(&self) -> u64 {
@@ -139,13 +146,16 @@ impl ShardClock {
         } else if latest_ms.saturating_sub(earliest_ms) <= MAX_START_UNCERTAINTY_MS {
             (time.now_ms, time.start_ms) = (earliest_ms, earliest_ms);
         }
-        time.horizon_ms =
-            time.horizon_ms.max(time.get_wall_ms().min(earliest_ms).saturating_sub(self.retention_ms));
         let max_time_ms = latest_ms.max(time.now_ms).saturating_add(MAX_REQUEST_ID_SKEW_MS);
         time.wall.used_times.bound_unknown_times(max_time_ms);
         if time.wall.upgraded_at_ms == u64::MAX {
             time.wall.upgraded_at_ms = max_time_ms;
         }
+        if !self.is_expiry_enabled {
+            return;
+        }
+        time.horizon_ms =
+            time.horizon_ms.max(time.get_wall_ms().min(earliest_ms).saturating_sub(self.retention_ms));
         let tolerance_ms = MAX_REQUEST_ID_SKEW_MS.min(self.retention_ms / 2);
         if time.horizon_ms > latest_ms.saturating_sub(self.retention_ms - tolerance_ms) {
             time.lower_horizon(latest_ms, self.retention_ms);

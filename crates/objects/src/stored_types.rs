@@ -6,6 +6,7 @@ use crate::machine_state::{MachineState, StateExtension};
 use crate::reconciliation::ReconciledState;
 use crate::record_row::{StoredDigest, Trailer};
 use crate::relocated_bytes::RelocatedBytes;
+use crate::retention_policy::StoredPolicy;
 use crate::rows::{Garbage, StoredOutcome, UploadRow};
 use crate::shard_time::WallTracking;
 use crate::tombstone_retention::{CollectedBounds, StripeUsage};
@@ -22,6 +23,7 @@ declare_stored_types!(
         RelocatedBytes,
         StoredDigest,
         StoredOutcome,
+        StoredPolicy,
         ImportTombstone,
         StripeUsage,
         Trailer,

@@ -44,6 +44,7 @@ fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
             &write.position
         }
         ShardRequest::EnterEpoch { .. } => return Ok(()),
+        ShardRequest::SetRetention(request) => return request.policy.periods.validate(),
         ShardRequest::Scan(scan) => return validate_scan(scan),
         ShardRequest::SetBucketState { layout, .. } => {
             return validate_range("stripe_count", layout.stripe_count, 1, MAX_STRIPE_COUNT);

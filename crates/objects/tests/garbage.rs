@@ -1,6 +1,8 @@
 //! The grace period, exclusion of live locations, acknowledgement, and the remaining rows of a deleted bucket.
 
 mod common;
+#[path = "garbage/holds.rs"]
+mod holds;
 
 use common::*;
 use zonemeta_objects::rows::{GARBAGE_FAMILY, OUTCOME_FAMILY};

@@ -75,9 +75,10 @@ impl ShardRequest {
             | ShardRequest::SetBucketState { .. }
             | ShardRequest::StartVerification => Access::Administer,
             // The controller allocates the IDs of children, and expects to be the only source of changes.
-            ShardRequest::Reconfigure(_) | ShardRequest::Reconcile(_) | ShardRequest::EnterEpoch { .. } => {
-                Access::Coordinate
-            }
+            ShardRequest::Reconfigure(_)
+            | ShardRequest::SetRetention(_)
+            | ShardRequest::Reconcile(_)
+            | ShardRequest::EnterEpoch { .. } => Access::Coordinate,
             ShardRequest::Write(write) => write.mutation.get_access(),
             ShardRequest::Control(request) => request.get_access(),
         }
@@ -101,6 +102,7 @@ impl ControlRequest {
             ControlRequest::Epoch(EpochRequest::Advance(_)) => Access::Administer,
             ControlRequest::Epoch(EpochRequest::Report { .. }) => Access::Coordinate,
             ControlRequest::ReportReconciliation { .. }
+            | ControlRequest::ReportRetention { .. }
             | ControlRequest::ReportDamage { .. }
             | ControlRequest::ReportCatalogLimit { .. } => Access::Coordinate,
             ControlRequest::CreateBucket { .. }
@@ -111,6 +113,7 @@ impl ControlRequest {
             | ControlRequest::FinishDeletion { .. }
             | ControlRequest::Retired
             | ControlRequest::PurgeBucket { .. } => Access::Administer,
+            ControlRequest::Hold(request) => request.get_access(),
             ControlRequest::Placement(request) => match **request {
                 PlacementRequest::GetStatus { change: None }
                 | PlacementRequest::GetChangeCount

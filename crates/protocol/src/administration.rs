@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::validate_range;
 use crate::{
     Blocker, ControlRequest, ControlResponse, Directives, Error, LoadReport, NodeId, NodeInfo, NodeMode,
-    Operation, PlannedChange, Reply, ShardDescriptor, ShardId, TrafficSummary,
+    Operation, PlannedChange, Reply, RetentionPeriods, ShardDescriptor, ShardId, TrafficSummary,
 };
 
 /// The controller's requests about nodes and shards. Each is idempotent.
@@ -101,7 +101,7 @@ pub enum SplitProgress {
 }
 
 /// Settings of the whole cluster. In a change, `None` keeps the current value. In a status, only
-/// `max_repair_mib_s` can be `None`.
+/// `max_repair_mib_s` can be `None`, and the two periods until every node has reported its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterSettings {
@@ -115,6 +115,12 @@ pub struct ClusterSettings {
     pub max_shard_size_mib: Option<u64>,
     /// Load causes no split or move while the busiest node serves fewer lookups per second and core.
     pub min_balanced_load: Option<u32>,
+    /// The age at which garbage is listed by default.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub garbage_grace_period_s: Option<u64>,
+    /// How long the outcome of a request ID can be looked up.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub outcome_retention_s: Option<u64>,
 }
 
 impl ClusterSettings {
@@ -139,7 +145,18 @@ impl ClusterSettings {
             max_repair_mib_s: self.max_repair_mib_s.or(defaults.max_repair_mib_s).filter(|&rate| rate > 0),
             max_shard_size_mib: self.max_shard_size_mib.or(defaults.max_shard_size_mib),
             min_balanced_load: self.min_balanced_load.or(defaults.min_balanced_load),
+            ..self.with_periods(self.get_periods().fill_from(defaults.get_periods()))
         }
+    }
+
+    pub fn get_periods(self) -> RetentionPeriods {
+        let ClusterSettings { garbage_grace_period_s, outcome_retention_s, .. } = self;
+        RetentionPeriods { garbage_grace_period_s, outcome_retention_s }
+    }
+
+    pub fn with_periods(self, periods: RetentionPeriods) -> ClusterSettings {
+        let RetentionPeriods { garbage_grace_period_s, outcome_retention_s } = periods;
+        ClusterSettings { garbage_grace_period_s, outcome_retention_s, ..self }
     }
 }
 

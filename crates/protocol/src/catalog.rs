@@ -206,6 +206,11 @@ pub enum ControlRequest {
     BeginBucketUpdate { name: String, bucket_id: BucketId, last_generation: u64, update: BucketUpdate },
     /// Returns `Entry`. Has no effect unless `settings` are pending for `bucket_id`.
     FinishBucketUpdate { name: String, bucket_id: BucketId, settings: BucketSettings },
+    /// Returns `Hold`.
+    Hold(Box<crate::HoldRequest>),
+    /// Returns `Done`. `version` is that of the shard's committed [`crate::RetentionPolicy`], or `None` if it has had
+    /// none since its recovery.
+    ReportRetention { descriptor: Box<crate::ShardDescriptor>, version: Option<u64> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -216,4 +221,5 @@ pub enum ControlResponse {
     Done,
     /// `None` below cluster version 7, and if the versions from before it leave no epoch.
     Epoch(Option<crate::EpochStatus>),
+    Hold(crate::HoldResponse),
 }

@@ -84,6 +84,9 @@ pub struct NodeReport {
     pub disk_available_bytes: u64,
     /// Of all workers, per second. `None` between two measurements.
     pub traffic: Option<Traffic>,
+    /// From the node's configuration.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub retention_periods: crate::RetentionPeriods,
 }
 
 /// The controller's answer to a [`LoadReport`].

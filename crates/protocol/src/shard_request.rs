@@ -134,6 +134,8 @@ pub enum ShardRequest {
         position: Position,
         epoch: crate::RecoveryEpoch,
     },
+    /// Returns `Done`.
+    SetRetention(Box<crate::SetRetention>),
 }
 
 impl ShardRequest {
@@ -148,6 +150,7 @@ impl ShardRequest {
             | ShardRequest::Query { position, .. }
             | ShardRequest::AcknowledgeGarbage { position, .. }
             | ShardRequest::SetBucketState { position, .. } => Some(position),
+            ShardRequest::SetRetention(request) => Some(&request.position),
             ShardRequest::Scan(scan) => Some(&scan.range.start),
             ShardRequest::Bucket(request) => Some(&request.position),
             ShardRequest::Reconcile(reconciliation) => Some(&reconciliation.position),

@@ -29,6 +29,8 @@ pub enum Feature {
     /// `update_bucket`, and the descriptors in a reconciliation.
     BucketSettings,
     RecoveryEpochs,
+    /// Also the retention periods as cluster settings.
+    GarbageHolds,
 }
 
 impl Feature {

@@ -144,6 +144,10 @@ pub trait StateMachine: Send {
         0
     }
 
+    fn count_holds(&self) -> zonemeta_protocol::HoldCounts {
+        Default::default()
+    }
+
     /// Called about once a second while a quorum supports the replica.
     fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()>;
 }

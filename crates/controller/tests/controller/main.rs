@@ -7,3 +7,4 @@ mod epochs;
 mod harness;
 mod placement;
 mod reconciliation;
+mod retention;

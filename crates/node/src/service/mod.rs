@@ -6,13 +6,14 @@ mod unconfirmed;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zonemeta_controller::ControlMachine;
 use zonemeta_objects::{ObjectMachine, ObjectSettings};
 use zonemeta_protocol::{
-    DiskFullness, Flow, MonotonicTime, Now, Reconfiguration, Rejection, Reply, ShardChange, ShardId,
-    ShardRequest,
+    DiskFullness, Feature, Flow, HoldCounts, MonotonicTime, Now, Reconfiguration, Rejection, Reply,
+    RetentionPeriods, ShardChange, ShardId, ShardRequest,
 };
 use zonemeta_replication::{
     MachineContext, MachineEffects, MedianClock, ReadOutput, Replica, ReplicaContext, ReplyId, StateMachine,
@@ -82,11 +83,15 @@ impl Service {
             if node.is_migrated {
                 machine.mark_migrated();
             }
+            machine.set_descriptor_era(descriptor.get_era());
             Box::new(machine)
         } else {
+            // Only the controller's policy makes a period shorter than the default.
+            let has_policies = Feature::GarbageHolds.is_enabled(node.map.get_cluster_version());
+            let min_period = Duration::from_secs(if has_policies { RetentionPeriods::DEFAULT_S } else { 0 });
             let settings = ObjectSettings {
-                outcome_retention: node.settings.outcome_retention,
-                garbage_grace_period: node.settings.garbage_grace_period,
+                outcome_retention: node.settings.outcome_retention.max(min_period),
+                garbage_grace_period: node.settings.garbage_grace_period.max(min_period),
                 signing_key: node.derive_signing_key(),
                 memory: node.request_memory.clone(),
             };
@@ -114,6 +119,10 @@ impl Service {
 
     pub fn get_unreported_count(&self) -> usize {
         self.machine.get_unreported_count()
+    }
+
+    pub fn count_holds(&self) -> HoldCounts {
+        self.machine.count_holds()
     }
 
     pub fn has_callers(&self) -> bool {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use zonemeta_protocol::{
     ClusterMap, ControlRequest, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeId,
-    NodeReport, Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest,
-    Traffic, WIRE_VERSION,
+    NodeReport, Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, RetentionPeriods,
+    ShardRequest, Traffic, WIRE_VERSION,
 };
 use zonemeta_storage::StorageResult;
 
@@ -152,6 +152,10 @@ impl Worker {
             disk_total_bytes: self.space.measured.map_or(0, |space| space.total_bytes),
             disk_available_bytes: self.space.usable_bytes,
             traffic,
+            retention_periods: RetentionPeriods {
+                garbage_grace_period_s: Some(self.node.settings.garbage_grace_period.as_secs()),
+                outcome_retention_s: Some(self.node.settings.outcome_retention.as_secs()),
+            },
         };
         let node_id = self.context.node_id;
         let configured =

@@ -31,6 +31,8 @@ pub struct WorkerStatistics {
     pub under_replicated_count: u64,
     /// On the controller's leader: the shards without a leader that reports. They may have no running voter.
     pub unreported_count: u64,
+    /// Only the controller's leader has any.
+    pub hold_counts: zonemeta_protocol::HoldCounts,
     /// Whether the worker's recent reports to the controller are unanswered.
     pub is_controller_silent: bool,
     /// Since the start. The host counts rejections, because it makes some of them itself.
@@ -76,6 +78,7 @@ impl Worker {
                 shard.is_leader() && !shard.replica.are_voters_caught_up(&self.context)
             }),
             unreported_count: controller.map_or(0, Shard::get_unreported_count) as u64,
+            hold_counts: controller.map(Shard::count_holds).unwrap_or_default(),
             is_controller_silent: self.is_controller_silent(),
             traffic: self.effect_buffer.traffic,
             rejection_counts: self.effect_buffer.rejection_counts,

@@ -11,7 +11,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use zonemeta_liveness::STALL_TIMEOUT;
 use zonemeta_node::{AdmissionLimit, WorkerStatistics};
-use zonemeta_protocol::{LatencyHistogram, MonotonicTime, Rejection, Traffic};
+use zonemeta_protocol::{HoldState, LatencyHistogram, MonotonicTime, Rejection, Traffic};
 use zonemeta_transport::read_monotonic_clock;
 
 use crate::frontend::register_http_rejections;
@@ -47,6 +47,7 @@ pub(crate) struct Metrics {
     under_replicated_shards: Gauge,
     unreported_shards: Gauge,
     controller_silent: Gauge,
+    garbage_holds: Family<[(&'static str, &'static str); 1], Gauge>,
     disk_total_bytes: Gauge,
     disk_available_bytes: Gauge,
     damaged_ranges: Gauge,
@@ -130,6 +131,11 @@ impl Metrics {
             ("controller_silent", "1 while the controller does not answer this node's reports"),
         ]
         .map(|(name, help)| register_metric(&mut registry, name, help));
+        let garbage_holds = register_metric(
+            &mut registry,
+            "garbage_holds",
+            "On the controller's leader, the holds in each state",
+        );
         let damaged_ranges = register_metric(
             &mut registry,
             "damaged_ranges",
@@ -183,6 +189,7 @@ impl Metrics {
             under_replicated_shards,
             unreported_shards,
             controller_silent,
+            garbage_holds,
             disk_total_bytes,
             disk_available_bytes,
             damaged_ranges,
@@ -233,6 +240,10 @@ impl Metrics {
         for (index, label) in AdmissionLimit::LABELS.into_iter().enumerate() {
             let increase = statistics.rejection_counts[index] - previous.rejection_counts[index];
             self.admission_rejections.get_or_create(&[("limit", label)]).inc_by(increase);
+        }
+        for (index, state) in HoldState::ALL.into_iter().enumerate() {
+            let increase = statistics.hold_counts[index] as i64 - previous.hold_counts[index] as i64;
+            self.garbage_holds.get_or_create(&[("state", state.get_name())]).inc_by(increase);
         }
         self.damaged_ranges.inc_by(statistics.damaged_span_count as i64 - previous.damaged_span_count as i64);
         self.damage_incidents.inc_by(statistics.damage_incident_count - previous.damage_incident_count);

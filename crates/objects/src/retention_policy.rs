@@ -1,0 +1,148 @@
+//! A shard's copy of the garbage holds and the retention periods. [`zonemeta_protocol::RetentionPolicy`] has the protocol.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::codec::Tagged;
+use zonemeta_protocol::{
+    BucketId, ControlRequest, Feature, HoldScope, Position, Reply, RetentionPeriods, RetentionPolicy,
+    STRIPE_PREFIX_BYTES, SetRetention, codec,
+};
+use zonemeta_replication::{MachineContext, ReplyId};
+use zonemeta_storage::{RowReader, StorageResult};
+
+use crate::machine::ObjectMachine;
+use crate::pipeline::Sequenced;
+use crate::rows::{BUCKET_FAMILY, RowKey, encode_position_key};
+
+/// Follows the shard's start in the row key. No other key of the family has these bytes after its stripe prefix.
+const ROW_KEY_SUFFIX: [u8; 2] = [0, 0xF0];
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredPolicy {
+    /// The era in which the shard accepted the policy.
+    shard_era: u64,
+    version: u64,
+    periods: RetentionPeriods,
+    /// By hold ID.
+    holds: BTreeMap<u64, StartedHold>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StartedHold {
+    scope: HoldScope,
+    /// In shard time. The hold covers the garbage rows of this time and later.
+    start_ms: u64,
+}
+
+impl StoredPolicy {
+    fn encode_row_key(start: &Position) -> RowKey {
+        encode_position_key(BUCKET_FAMILY, start).into_iter().chain(ROW_KEY_SUFFIX).collect()
+    }
+
+    pub fn is_own_row(row_key: &[u8]) -> bool {
+        row_key.get(1 + STRIPE_PREFIX_BYTES..).is_some_and(|suffix| suffix.ends_with(&ROW_KEY_SUFFIX))
+    }
+
+    /// A row at another position of the shard is that of a failed or lost split.
+    pub fn load_row(reader: &dyn RowReader, shard_start: &Position) -> StorageResult<StoredPolicy> {
+        let Some(value) = reader.get(&StoredPolicy::encode_row_key(shard_start))? else {
+            return Ok(StoredPolicy::default());
+        };
+        Ok(codec::decode::<Tagged<StoredPolicy>>(&value)?.0)
+    }
+
+    fn build_successor(&self, policy: RetentionPolicy, shard_era: u64, now_ms: u64) -> StoredPolicy {
+        let holds = BTreeMap::from_iter(policy.holds.into_iter().map(|hold| (hold.hold_id, hold)));
+        let removed_holds = self.holds.iter().filter(|(hold_id, _)| !holds.contains_key(hold_id));
+        let removed_start_ms = removed_holds.map(|(_, hold)| hold.start_ms).min().unwrap_or(u64::MAX);
+        let holds = holds.into_iter().map(|(hold_id, hold)| {
+            let start_ms = match self.holds.get(&hold_id) {
+                // The shard's recovery may have lost the start, or moved the shard time below it.
+                _ if shard_era != self.shard_era => 0,
+                Some(started) => started.start_ms,
+                None if hold.is_recovery => removed_start_ms,
+                None => now_ms,
+            };
+            (hold_id, StartedHold { scope: hold.scope, start_ms })
+        });
+        StoredPolicy { shard_era, version: policy.version, periods: policy.periods, holds: holds.collect() }
+    }
+}
+
+impl ObjectMachine {
+    /// Whether a recovery of the shard may have lost a policy that the shard had confirmed.
+    pub(crate) fn needs_policy(&self, context: &MachineContext<'_>) -> bool {
+        self.policy.value.shard_era != self.descriptor.get_era()
+            && Feature::GarbageHolds.is_enabled(context.cluster_version)
+    }
+
+    /// Returns the shard time from which the garbage of `bucket_id` is held, or `u64::MAX`.
+    pub(crate) fn find_hold_start_ms(&self, context: &MachineContext<'_>, bucket_id: BucketId) -> u64 {
+        if self.needs_policy(context) {
+            return 0;
+        }
+        let holds = self.policy.value.holds.values().filter(|hold| hold.scope.contains_id(bucket_id));
+        holds.map(|hold| hold.start_ms).min().unwrap_or(u64::MAX)
+    }
+
+    pub(crate) fn adopt_policy(&mut self, context: &MachineContext<'_>, policy: Sequenced<StoredPolicy>) {
+        let RetentionPeriods { garbage_grace_period_s, outcome_retention_s } = policy.value.periods;
+        self.policy = policy;
+        if let Some(period_s) = garbage_grace_period_s {
+            self.garbage_grace_period_ms = period_s * 1000;
+        }
+        if !self.needs_policy(context) {
+            self.clock.enable_expiry(outcome_retention_s.map(|period_s| period_s * 1000));
+        }
+    }
+
+    pub(crate) fn set_retention(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        reply_id: ReplyId,
+        request: SetRetention,
+    ) {
+        context.effects.responses.push((reply_id, Ok(Reply::Done)));
+        // The controller can know of the upgrade before this node, and repeats the request.
+        if !Feature::GarbageHolds.is_enabled(context.cluster_version) {
+            return;
+        }
+        let SetRetention { shard_era, policy, .. } = request;
+        let min_version = self.policy.value.version + u64::from(!self.needs_policy(context));
+        if shard_era == self.descriptor.get_era() && policy.version >= min_version {
+            self.advance_clock(context);
+            let value = self.policy.value.build_successor(policy, shard_era, self.clock.time.now_ms);
+            let sequence = self.pipeline.open_proposal().0;
+            self.adopt_policy(context, Sequenced { value, sequence });
+            self.write_policy_row(&self.range.start.clone());
+            self.seal_full_proposal();
+        }
+        self.report_policy(context);
+    }
+
+    pub(crate) fn tick_policy(&mut self, context: &mut MachineContext<'_>) {
+        // No outcome expires before the policy is loaded.
+        let is_needed = self.needs_policy(context);
+        if (is_needed || self.sweep.oldest_ms.is_some()) && self.start_loading(context) && is_needed {
+            self.report_policy(context);
+        }
+    }
+
+    /// Stores the policy, if there is one, for the shard that begins at `start`.
+    pub(crate) fn write_policy_row(&mut self, start: &Position) {
+        let policy = &self.policy.value;
+        if policy.version > 0 || policy.shard_era > 0 {
+            let key = StoredPolicy::encode_row_key(start);
+            self.pipeline.open_proposal().1.put_row(&key, &codec::encode_stored(&Tagged(policy)));
+        }
+    }
+
+    /// Reports the policy's version to the controller once it is applied.
+    pub(crate) fn report_policy(&mut self, context: &mut MachineContext<'_>) {
+        let version = (!self.needs_policy(context)).then_some(self.policy.value.version);
+        let request =
+            ControlRequest::ReportRetention { descriptor: Box::new(self.descriptor.clone()), version };
+        self.pipeline.run_when_applied(context.effects, self.policy.sequence, request.into());
+    }
+}
