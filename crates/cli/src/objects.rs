@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use zonemeta_http::SuccessBody;
 use zonemeta_protocol::{
-    Condition, DeleteObject, Error, HexBytes, Location, ObjectContent, Outcome, Output, PutObject, Record,
-    Relocation, RequestId, WriteTarget, Written,
+    Condition, ConditionFields, DeleteObject, Error, HexBytes, Location, ObjectContent, Outcome, Output,
+    PutObject, Record, Relocation, RequestId, WriteTarget, Written,
 };
 
 use crate::output::{escape_value, format_table, print_json, print_line};
@@ -69,15 +69,18 @@ pub struct ConditionArguments {
     /// Fail unless the key exists with this version
     #[arg(long, value_name = "VERSION")]
     if_version: Option<u64>,
+    /// Fail unless the record has this revision
+    #[arg(long, value_name = "REVISION")]
+    if_revision: Option<u64>,
     /// Fail if the key exists
-    #[arg(long, conflicts_with = "if_version")]
+    #[arg(long, conflicts_with_all = ["if_version", "if_revision"])]
     if_absent: bool,
 }
 
-impl From<ConditionArguments> for Condition {
-    fn from(arguments: ConditionArguments) -> Condition {
-        let default = if arguments.if_absent { Condition::IfAbsent } else { Condition::None };
-        arguments.if_version.map_or(default, Condition::IfVersion)
+impl ConditionArguments {
+    pub fn into_condition(self) -> Result<Condition, Error> {
+        let ConditionArguments { if_version, if_revision, if_absent } = self;
+        ConditionFields { if_absent, if_version, if_revision, if_latest_version: None }.into_condition()
     }
 }
 
@@ -142,6 +145,12 @@ pub struct DeleteArguments {
     /// Fail unless the key exists with this version
     #[arg(long, value_name = "VERSION")]
     if_version: Option<u64>,
+    /// Fail unless the record, or the one that --version names, has this revision
+    #[arg(long, value_name = "REVISION")]
+    if_revision: Option<u64>,
+    /// Fail unless this is the key's newest version or delete marker
+    #[arg(long, value_name = "VERSION", conflicts_with_all = ["if_version", "if_revision"])]
+    if_latest_version: Option<u64>,
     /// Remove this version or delete marker permanently
     #[arg(long)]
     version: Option<u64>,
@@ -172,15 +181,15 @@ async fn put_object(session: &Session, arguments: PutArguments) -> Result<()> {
     let BytesArguments { size, checksum, locations } = arguments.bytes;
     let content = ObjectContent { size, checksum, locations, metadata: arguments.metadata.into_map()? };
     let WriteTarget { bucket, key, condition, request_id } =
-        arguments.target.into_target(arguments.condition.into());
+        arguments.target.into_target(arguments.condition.into_condition()?);
     let request = PutObject { bucket, key, content, condition, request_id };
     print_written(session, session.client.put_object(request).await?)
 }
 
 async fn delete_object(session: &Session, arguments: DeleteArguments) -> Result<()> {
-    let target =
-        arguments.target.into_target(arguments.if_version.map_or(Condition::None, Condition::IfVersion));
-    let written = match (arguments.version, target) {
+    let DeleteArguments { target, if_version, if_revision, if_latest_version, version } = arguments;
+    let fields = ConditionFields { if_absent: false, if_version, if_revision, if_latest_version };
+    let written = match (version, target.into_target(fields.into_condition()?)) {
         (Some(version), target) => session.client.delete_version(target, version).await?,
         (None, WriteTarget { bucket, key, condition, request_id }) => {
             session.client.delete_object(DeleteObject { bucket, key, condition, request_id }).await?

@@ -86,7 +86,9 @@ pub async fn run_upload_command(session: &Session, command: UploadCommand) -> Re
             let completion = UploadCompletion { upload_id: upload.upload_id, parts, checksum };
             print_written(
                 session,
-                client.complete_upload(upload.target.into_target(condition.into()), completion).await?,
+                client
+                    .complete_upload(upload.target.into_target(condition.into_condition()?), completion)
+                    .await?,
             )
         }
         UploadCommand::Abort(upload) => print_upload(

@@ -39,7 +39,8 @@ def generate_request_id(bucket: str, key: str) -> str:
 def _build_write(body: dict[str, Any]) -> Request:
     if body.get("request_id") is None:
         body["request_id"] = generate_request_id(body["bucket"], body["key"])
-    return Request(body, is_write=True)
+    # A node rejects a field that its release lacks, even a null one.
+    return Request({name: value for name, value in body.items() if value is not None}, is_write=True)
 
 
 class Client:
@@ -104,10 +105,11 @@ class Client:
         locations: Sequence[Location],
         metadata: Mapping[str, str] | None = None,
         if_version: int | None = None,
+        if_revision: int | None = None,
         if_absent: bool = False,
         request_id: str | None = None,
     ) -> types.Written:
-        put = types.Put(bucket, key, size, checksum, locations, metadata, if_version, if_absent, request_id)
+        put = types.Put(bucket, key, size, checksum, locations, metadata, if_version, if_absent, request_id, if_revision)
         return self._execute_write("put_object", types.Written, **msgspec.structs.asdict(put))
 
     def get_object(self, bucket: str, key: str, *, version: int | None = None) -> types.Record:
@@ -120,9 +122,11 @@ class Client:
         *,
         version: int | None = None,
         if_version: int | None = None,
+        if_revision: int | None = None,
+        if_latest_version: int | None = None,
         request_id: str | None = None,
     ) -> types.Written:
-        delete = types.Delete(bucket, key, version, if_version, request_id)
+        delete = types.Delete(bucket, key, version, if_version, request_id, if_revision, if_latest_version)
         return self._execute_write("delete_object", types.Written, **msgspec.structs.asdict(delete))
 
     def relocate_object(
@@ -134,9 +138,9 @@ class Client:
         locations: Sequence[Location],
         version: int | None = None,
         request_id: str | None = None,
-    ) -> types.Relocated:
+    ) -> types.Revised:
         fields = {"if_revision": if_revision, "locations": locations, "version": version, "request_id": request_id}
-        return self._execute_write("relocate_object", types.Relocated, bucket=bucket, key=key, **fields)
+        return self._execute_write("relocate_object", types.Revised, bucket=bucket, key=key, **fields)
 
     def get_outcome(self, request_id: str) -> types.Outcome:
         """Aborts the write if it has not committed, so that the answer is final."""
@@ -185,13 +189,15 @@ class Client:
         parts: Iterable[types.PartReference],
         checksum: str,
         if_version: int | None = None,
+        if_revision: int | None = None,
         if_absent: bool = False,
         request_id: str | None = None,
     ) -> types.Written:
         references = [types.PartReference(part.part_number, part.checksum) for part in parts]
-        fields = {"parts": references, "checksum": checksum, "if_version": if_version, "if_absent": if_absent}
+        fields = {"parts": references, "checksum": checksum}
+        conditions = {"if_version": if_version, "if_revision": if_revision, "if_absent": if_absent}
         target = {"bucket": bucket, "key": key, "upload_id": upload_id, "request_id": request_id}
-        return self._execute_write("complete_upload", types.Written, **target, **fields)
+        return self._execute_write("complete_upload", types.Written, **target, **fields, **conditions)
 
     def abort_upload(
         self, bucket: str, key: str, upload_id: int, *, request_id: str | None = None

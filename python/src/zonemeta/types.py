@@ -30,6 +30,7 @@ class Put(Struct, omit_defaults=True):
     if_version: int | None = None
     if_absent: bool = False
     request_id: str | None = None
+    if_revision: int | None = None
 
 
 class Delete(Struct, omit_defaults=True):
@@ -38,6 +39,8 @@ class Delete(Struct, omit_defaults=True):
     version: int | None = None
     if_version: int | None = None
     request_id: str | None = None
+    if_revision: int | None = None
+    if_latest_version: int | None = None
 
 
 class PartReference(Struct):
@@ -59,8 +62,13 @@ class Written(Struct):
     request_id: str
 
 
-class Relocated(Written):
+class Revised(Written):
+    """The result of a write that keeps the version."""
+
     revision: int
+
+
+Relocated = Revised
 
 
 class UploadWritten(Struct):

@@ -95,6 +95,8 @@ impl GrpcCaller {
                     key,
                     request_id,
                     if_version,
+                    if_revision: None,
+                    if_latest_version: None,
                     version: None,
                     timeout_ms,
                 };
@@ -133,6 +135,7 @@ fn build_put(put: PutObject, timeout_ms: Option<u64>) -> proto::PutObjectRequest
         metadata: put.content.metadata,
         request_id: put.request_id.map(String::from),
         if_version: find_required_version(put.condition),
+        if_revision: None,
         if_absent: (put.condition == Condition::IfAbsent).then_some(true),
         timeout_ms,
     }

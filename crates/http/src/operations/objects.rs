@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use zonemeta_protocol::{
-    Condition, DeleteObject, Error, HexBytes, Imported, ImportedVersion, Location, Mutation, ObjectContent,
-    Operation, Outcome, PutObject, Record, Relocation, RequestId, Revised, Timestamp, WriteTarget, Written,
+    Condition, ConditionFields, DeleteObject, Error, HexBytes, Imported, ImportedVersion, Location, Mutation,
+    ObjectContent, Operation, Outcome, PutObject, Record, Relocation, RequestId, Revised, Timestamp,
+    WriteTarget, Written,
 };
 
 use super::define_endpoints;
@@ -35,9 +36,10 @@ define_request! {
         request_id: Option<RequestId>,
         if_version: Option<u64>,
         if_absent: Option<bool>,
+        if_revision: Option<u64>,
     } => {
         let content = ObjectContent { size, checksum, locations, metadata: metadata.unwrap_or_default() };
-        let condition = build_condition(if_version, if_absent)?;
+        let condition = build_put_condition(if_absent, if_version, if_revision)?;
         Operation::PutObject(PutObject { bucket, key, content, condition, request_id })
     }
 }
@@ -55,9 +57,12 @@ define_request! {
         key: String,
         request_id: Option<RequestId>,
         if_version: Option<u64>,
+        if_revision: Option<u64>,
+        if_latest_version: Option<u64>,
         version: Option<u64>,
     } => {
-        let condition = build_condition(if_version, None)?;
+        let condition =
+            ConditionFields { if_absent: false, if_version, if_revision, if_latest_version }.into_condition()?;
         match version {
             None => Operation::DeleteObject(DeleteObject { bucket, key, condition, request_id }),
             Some(version) => Operation::from_mutation(
@@ -134,15 +139,13 @@ convert_fields! {
     Imported => proto::Imported { is_imported, request_id }
 }
 
-pub(super) fn build_condition(if_version: Option<u64>, if_absent: Option<bool>) -> Result<Condition, Error> {
-    match (if_version, if_absent.unwrap_or(false)) {
-        (None, false) => Ok(Condition::None),
-        (None, true) => Ok(Condition::IfAbsent),
-        (Some(version), false) => Ok(Condition::IfVersion(version)),
-        (Some(version), true) => Err(Error::invalid_argument(format!(
-            "if_version is {version} and if_absent is true; expected at most one condition"
-        ))),
-    }
+pub(super) fn build_put_condition(
+    if_absent: Option<bool>,
+    if_version: Option<u64>,
+    if_revision: Option<u64>,
+) -> Result<Condition, Error> {
+    let if_absent = if_absent.unwrap_or(false);
+    ConditionFields { if_absent, if_version, if_revision, if_latest_version: None }.into_condition()
 }
 
 fn convert_outcome(outcome: Outcome) -> proto::Outcome {

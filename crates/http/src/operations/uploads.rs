@@ -10,7 +10,7 @@ use zonemeta_protocol::{
 
 use super::define_endpoints;
 use super::listings::define_listing_request;
-use super::objects::build_condition;
+use super::objects::build_put_condition;
 use crate::grpc::{convert_fields, proto};
 use crate::request::{define_request, narrow_integer};
 
@@ -63,10 +63,12 @@ define_request! {
         request_id: Option<RequestId>,
         if_version: Option<u64>,
         if_absent: Option<bool>,
-    } => Operation::from_mutation(
-        WriteTarget { bucket, key, condition: build_condition(if_version, if_absent)?, request_id },
-        Mutation::CompleteUpload(Box::new(UploadCompletion { upload_id, parts, checksum })),
-    )
+        if_revision: Option<u64>,
+    } => {
+        let condition = build_put_condition(if_absent, if_version, if_revision)?;
+        let mutation = Mutation::CompleteUpload(Box::new(UploadCompletion { upload_id, parts, checksum }));
+        Operation::from_mutation(WriteTarget { bucket, key, condition, request_id }, mutation)
+    }
 }
 
 define_request! {
