@@ -160,6 +160,7 @@ async def probe_local_security(prober: Prober) -> None:
         path.write_text(f"worker_count = 2\n{path.read_text()}")
         cluster.spawn_process([str(cluster.binary), "node", "--config", str(path)], f"tls-node-{node.id}.log")
     command_line.credentials_directory = directory / "administrator"
+    prober.expect_equal("exit status of admin bootstrap", (await command_line.run_command("admin", "bootstrap"))[0], 0)
     security = SecurityProber([node.http_address for node in nodes], directory, command_line)
     for node in nodes:
         is_ready = partial(is_node_ready, node.http_address, security.contexts["read-only"])

@@ -44,12 +44,13 @@ pub fn initialize_cluster(arguments: &InitArguments, is_json: bool) -> Result<()
     print_line(format_args!(
         "{}\n\nClient credentials: {}\n\n\
          Copy the directory of each configuration to its host, and run there:\n\n  \
-         zonemeta node --config node.toml\n\nThen check the cluster:\n\n  \
-         zonemeta --endpoint {} --credentials {} status",
+         zonemeta node --config node.toml\n\nThen create the cluster, and check it:\n\n  \
+         zonemeta --credentials {administrator} admin bootstrap\n  \
+         zonemeta --endpoint {} --credentials {administrator} status",
         format_table_with_header(["ZONE", "ADDRESS", "CONFIGURATION"], rows),
         credentials.join(", "),
         quote_shell_word(&arguments.hosts[0].format_address()),
-        quote_shell_word(&credentials[0]),
+        administrator = quote_shell_word(&credentials[0]),
     ))
 }
 

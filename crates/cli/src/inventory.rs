@@ -33,17 +33,17 @@ impl Session {
 }
 
 fn open_inventory(path: &Path, cluster_id: ClusterId) -> Result<LockedInventory> {
-    // Until `admin bootstrap` exists, the nodes choose the cluster's ID.
-    if let Ok(inventory @ Inventory { awaits_bootstrap: true, .. }) = Inventory::load(path) {
-        std::fs::remove_file(path)?;
-        Inventory { cluster_id, awaits_bootstrap: false, ..inventory }.create_file(path)?;
-    }
-    let inventory = LockedInventory::open(path)?;
+    let mut inventory = LockedInventory::open(path)?;
     ensure!(
         inventory.cluster_id == cluster_id,
         "the inventory {path:?} is for cluster {}; expected cluster {cluster_id} of --endpoint. Set --inventory",
         inventory.cluster_id
     );
+    // An interrupted `admin bootstrap` may not have recorded that the cluster exists.
+    inventory.update(|next| {
+        next.awaits_bootstrap = false;
+        Ok(())
+    })?;
     Ok(inventory)
 }
 

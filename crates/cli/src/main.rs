@@ -1,6 +1,7 @@
 //! The `zonemeta` binary: a node, a local cluster and the command-line client.
 
 mod backup;
+mod bootstrap;
 mod buckets;
 mod call;
 mod catalog;
@@ -8,7 +9,6 @@ mod configure;
 mod dev;
 mod failure;
 mod garbage;
-mod identification;
 mod init;
 mod inventory;
 mod listing;
@@ -96,6 +96,8 @@ enum Command {
 enum AdminCommand {
     /// Generate the CA, certificates and node configurations of a new cluster
     Init(init::InitArguments),
+    /// Create the cluster of an inventory, once all its nodes run
+    Bootstrap,
     /// Reissue the certificates that `admin init` generated
     Renew(init::RenewArguments),
     /// Register new nodes, and generate their certificates and configurations
@@ -177,6 +179,7 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         Command::Import(arguments) => backup::import_objects(&session.await?, arguments).await,
         Command::Status(arguments) => status::print_status(&session.await?, &arguments).await,
         Command::Admin(AdminCommand::Init(arguments)) => init::initialize_cluster(&arguments, client.json),
+        Command::Admin(AdminCommand::Bootstrap) => bootstrap::run_bootstrap(client).await,
         Command::Admin(AdminCommand::Renew(arguments)) => init::renew_certificates(&arguments, client.json),
         Command::Admin(AdminCommand::AddNode(arguments)) => {
             membership::add_nodes(&Session::connect(&arguments.select_inventory(client)).await?, &arguments)

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use zonemeta_protocol::{
-    BlockerCause, ClusterChange, Error, NodeId, NodeInfo, NodeMode, NodePlacement, PlacementStatus,
+    BlockerCause, ClusterChange, Error, Feature, NodeId, NodeInfo, NodeMode, NodePlacement, PlacementStatus,
 };
 use zonemeta_provisioning::{HostSpec, INVENTORY_FILE_NAME, Inventory, InventoryNode, NodeGenerator};
 
@@ -60,7 +60,8 @@ pub struct ModeArguments {
 pub async fn add_nodes(session: &Session, arguments: &AddArguments) -> Result<()> {
     let mut inventory = session.lock_inventory().await?;
     let status = session.client.get_placement(None).await?;
-    let generator = NodeGenerator::open(&arguments.output_dir, session.tls.is_some())?;
+    let generator = NodeGenerator::open(&arguments.output_dir, session.tls.is_some())?
+        .bind_cluster(inventory.cluster_id)?;
     let known_nodes = list_known_nodes(session, &status, &inventory, &generator).await?;
     let added = assign_node_ids(session, &status, &inventory, &known_nodes, &arguments.hosts).await?;
     let mut nodes: Vec<_> = status.nodes.iter().map(NodePlacement::to_info).collect();
@@ -71,7 +72,11 @@ pub async fn add_nodes(session: &Session, arguments: &AddArguments) -> Result<()
             validate_ports(host, &nodes)?;
         }
     }
-    let configs = generator.build_configs(added.iter().map(|node| node.id).zip(&arguments.hosts), &nodes)?;
+    let mut configs =
+        generator.build_configs(added.iter().map(|node| node.id).zip(&arguments.hosts), &nodes)?;
+    if Feature::ConfiguredClusterId.is_enabled(status.cluster_version) {
+        configs.iter_mut().for_each(|config| config.cluster_id = Some(inventory.cluster_id));
+    }
     let change = ClusterChange::AddNodes(added.clone());
     if arguments.dry_run {
         return print_dry_run(session, change).await;

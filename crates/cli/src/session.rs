@@ -1,19 +1,17 @@
 //! The options that all client commands share, and the client that they configure.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::task::JoinSet;
 use zonemeta_client::{Client, ClientConfig, ClientTls, Options};
 use zonemeta_http::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS, SuccessBody};
-use zonemeta_protocol::{Error, ErrorCode, Output};
+use zonemeta_protocol::{ClusterId, Error, ErrorCode, Output};
 use zonemeta_provisioning::INVENTORY_FILE_NAME;
 use zonemeta_transport::{TlsFiles, connect_addresses, resolve_address};
 
 use crate::dev;
-use crate::identification::identify_cluster;
 use crate::output::{print_json, print_line, print_text};
 
 #[derive(Clone, clap::Args)]
@@ -26,6 +24,9 @@ pub struct ClientArguments {
     /// Connect with TLS, using an identity directory that `zonemeta admin init` generated
     #[arg(long, env = "ZONEMETA_CREDENTIALS", value_name = "DIR", global = true)]
     credentials: Option<PathBuf>,
+    /// Use only this cluster [default: that of --credentials, or else that of most endpoints]
+    #[arg(long, env = "ZONEMETA_CLUSTER_ID", value_name = "ID", global = true)]
+    cluster_id: Option<u64>,
     /// The cluster's inventory, for `admin` commands [default: inventory.toml beside the --credentials directory, or
     /// else in zonemeta-data]
     #[arg(long, env = "ZONEMETA_INVENTORY", value_name = "FILE", global = true)]
@@ -33,9 +34,9 @@ pub struct ClientArguments {
     /// Print the JSON of the HTTP API
     #[arg(long, global = true)]
     pub json: bool,
-    /// Timeout of each operation, such as 500ms or 30s [default: 5s; for `admin verify`, 60s]
+    /// Timeout of each operation, such as 500ms or 30s [default: 5s; for `admin verify` and `admin bootstrap`, 60s]
     #[arg(long, value_name = "DURATION", value_parser = parse_timeout, global = true)]
-    timeout: Option<Duration>,
+    pub timeout: Option<Duration>,
 }
 
 pub struct Session {
@@ -65,18 +66,23 @@ impl ClientArguments {
             let tls = ClientTls::load(&TlsFiles::from_directory(directory));
             config.tls = Some(tls.with_context(|| format!("cannot load --credentials {directory:?}"))?);
         }
+        if let Some(cluster_id) = self.cluster_id.map(ClusterId) {
+            config
+                .tls
+                .as_ref()
+                .map(|tls| tls.bind_cluster(cluster_id))
+                .transpose()
+                .context("invalid --cluster-id")?;
+            config = config.with_cluster_id(cluster_id);
+        }
         Ok(config)
     }
 }
 
 impl Session {
     pub async fn connect(arguments: &ClientArguments) -> Result<Session> {
-        let mut config = arguments.build_config()?;
+        let config = arguments.build_config()?;
         probe_endpoints(&config.core.endpoints, config.options.timeout).await?;
-        let are_endpoints_default = arguments.endpoints.iter().all(|endpoint| endpoint.trim().is_empty());
-        config.cluster_id = identify_cluster(&config, are_endpoints_default)
-            .await?
-            .map(|cluster_id| Arc::new(cluster_id.into()));
         Ok(Session {
             tls: config.tls.clone(),
             client: Client::new(config)?,

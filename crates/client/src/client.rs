@@ -165,13 +165,6 @@ impl Client {
         }
     }
 
-    pub(crate) async fn list_removed_addresses(&self) -> Result<Vec<String>, Error> {
-        match self.fetch_placement_response(PlacementRequest::ListRemovedAddresses).await? {
-            PlacementResponse::RemovedAddresses(addresses) => Ok(addresses),
-            _ => Err(build_protocol_error("RemovedAddresses")),
-        }
-    }
-
     async fn fetch_change_count(&self) -> Result<u64, Error> {
         match self.fetch_placement_response(PlacementRequest::GetChangeCount).await? {
             PlacementResponse::ChangeCount(count) => Ok(count),

@@ -14,8 +14,8 @@ pub struct ClientConfig {
     /// The options of the typed methods.
     pub options: Options,
     pub tls: Option<ClientTls>,
-    /// For the clients of a node or a proxy: the only cluster that they connect to. They open no connection until it
-    /// is set. With `None`, a client keeps to the cluster of most of its endpoints.
+    /// The only cluster that the client connects to. It opens no connection until the cell is set. The default is the
+    /// cluster that the certificate names, or else that of most endpoints.
     pub cluster_id: Option<Arc<OnceLock<ClusterId>>>,
     /// For the clients of a node or a proxy: stops an operation on an object, or a listing, whose receiver is dropped.
     pub cancels_abandoned_operations: bool,
@@ -37,6 +37,15 @@ impl ClientConfig {
             zone: None,
             zone_round_trip: Duration::ZERO,
         }
+    }
+
+    pub fn with_cluster_id(self, cluster_id: ClusterId) -> ClientConfig {
+        ClientConfig { cluster_id: Some(Arc::new(cluster_id.into())), ..self }
+    }
+
+    /// Returns `cluster_id`, or else that of the certificate.
+    pub fn resolve_cluster_id(&self) -> Option<Arc<OnceLock<ClusterId>>> {
+        self.cluster_id.clone().or_else(|| Some(Arc::new(self.tls.as_ref()?.get_cluster_id()?.into())))
     }
 }
 

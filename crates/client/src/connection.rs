@@ -272,8 +272,7 @@ async fn dial_node(settings: ConnectionSettings) -> Result<FrameSocket, Disconne
                 (settings.address.clone(), settings.cluster_id.clone(), options.clone());
             // It can outlast this dial, which the core closes when it is silent.
             let confirmation = tokio::spawn(async move {
-                let result = identify_seed(&address, &endpoints, &options).await;
-                result.map(|seed_id| _ = seed_id.map(|id| cluster_id.set(id)))
+                identify_seed(&address, &endpoints, &options).await.map(|id| _ = cluster_id.set(id))
             });
             confirmation.await.map_err(|error| Disconnect::NeverConnected(error.to_string()))??;
         }

@@ -110,9 +110,10 @@ impl Driver {
         submissions: mpsc::UnboundedReceiver<Submission>,
         traffic: Arc<TrafficCounter>,
     ) -> std::io::Result<Driver> {
+        let cluster_id = config.resolve_cluster_id();
         Ok(Driver {
-            cluster_id: config.cluster_id.clone().unwrap_or_default(),
-            seed_endpoints: config.cluster_id.is_none().then(|| config.core.endpoints[..].into()),
+            cluster_id: cluster_id.clone().unwrap_or_default(),
+            seed_endpoints: cluster_id.is_none().then(|| config.core.endpoints[..].into()),
             core: ClientCore::new(config.core.clone(), rand::random()),
             connections: Connections::default(),
             submissions,

@@ -1,131 +1,113 @@
-//! Decides whether a list of endpoints belongs to the cluster that answers at one of them.
+//! Finds the cluster of a client that has no cluster ID: one without TLS, or with a certificate from before 0.4.0.
+//!
+//! Its endpoints are then all that names its cluster. More than half of them must answer for one cluster, or be registered
+//! in it. A silent endpoint counts for nothing else, because it may belong to the intended cluster.
 
 use std::net::SocketAddr;
-use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, future};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
-use zonemeta_protocol::{ClusterId, Error, Hello, Position, Reply, Request, RequestBody, Response};
-use zonemeta_transport::{Connection, DialOptions, TlsContext, dial, encode_frame, resolve_address};
+use zonemeta_protocol::{
+    ClusterId, Error, ErrorCode, Hello, Position, Rejection, Reply, Request, RequestBody, Response,
+};
+use zonemeta_transport::{Connection, DialOptions, TransportError, dial, encode_frame, resolve_address};
 
 use crate::connection::classify_dial_error;
 use crate::effects::Disconnect;
-use crate::{Client, ClientConfig};
 
-/// For the registry, for the removed addresses, and for each name.
+/// For the registry, for each name, and for the answers of the other endpoints.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
-/// The wait for the answers of the other endpoints.
-const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Returns the cluster of `address` if a client with `endpoints` may use it: most of them answer for it, or are its nodes.
-/// If no endpoint answers for another cluster, half of them suffice, or an `address` that the registry lacks. That is a
-/// proxy or a translated address, so the registry tells nothing about the other endpoints.
-/// Returns `None` for a proxy of 0.2.0, which names no cluster.
+/// Returns the cluster of `address`, if [`confirm_cluster`] accepts it.
 pub(crate) async fn identify_seed(
     address: &str,
     endpoints: &[String],
     options: &DialOptions,
-) -> Result<Option<ClusterId>, Disconnect> {
-    let hello = &Hello::new(None, None);
-    let connection =
-        dial(address, hello, options).await.map_err(|error| classify_dial_error(address, &error))?;
-    let Hello { cluster_id, node_id, .. } = connection.remote_hello;
-    let cluster_id = match (cluster_id, node_id) {
-        (Some(cluster_id), _) => cluster_id,
-        (None, None) => return Ok(None),
-        (None, Some(_)) => {
-            return Err(Disconnect::NeverConnected("the node has not joined a cluster yet".into()));
-        }
-    };
-    let mut unconfirmed = Vec::from_iter(endpoints.iter().filter(|&other| other != address));
-    let mut may_be_registered = false;
-    if node_id.is_some() {
-        let tls = options.tls.as_ref();
-        let result = confirm_cluster(address, connection, tls, endpoints.len(), endpoints.iter().collect());
-        let Err((unregistered, has_registry)) = result.await else { return Ok(Some(cluster_id)) };
-        may_be_registered = !has_registry || unregistered.iter().all(|&other| other != address);
-        unconfirmed.retain(|other| unregistered.contains(other));
-    }
-    let dials = unconfirmed.clone().into_iter().map(|endpoint| async move {
-        Some((endpoint, dial(endpoint, hello, options).await.ok()?.remote_hello.cluster_id?))
-    });
-    let answers = FuturesUnordered::from_iter(dials).filter_map(std::future::ready);
-    let (mut answers, mut has_conflict) =
-        (pin!(answers.take_until(tokio::time::sleep(COMPARISON_TIMEOUT))), false);
-    while let Some((endpoint, other_id)) = answers.next().await {
-        has_conflict |= other_id != cluster_id;
-        unconfirmed.retain(|&other| other != endpoint || other_id != cluster_id);
-        if 2 * unconfirmed.len() < endpoints.len() {
-            return Ok(Some(cluster_id));
-        }
-    }
-    if !has_conflict && (!may_be_registered || 2 * unconfirmed.len() == endpoints.len()) {
-        return Ok(Some(cluster_id));
-    }
-    Err(Disconnect::Refused(Error::invalid_argument(format!(
-        "the endpoints {unconfirmed:?} neither answer for nor are registered in cluster {cluster_id} of {address}; \
-         expected most endpoints to belong to one cluster"
-    ))))
+) -> Result<ClusterId, Disconnect> {
+    let connection = dial(address, &Hello::new(None, None), options).await;
+    let connection = connection.map_err(|error| classify_dial_error(address, &error))?;
+    confirm_cluster(address, connection, endpoints, options).await.map_err(|error| match error.code {
+        ErrorCode::RetryLater => Disconnect::NeverConnected(error.message),
+        _ => Disconnect::Refused(error),
+    })
 }
 
-/// Succeeds if more than half of `endpoint_count` endpoints belong to the cluster of `connection`, which leads to
-/// `endpoint`. All but `unconfirmed` have answered for it. The others count if it has or had a node at their address.
-/// The error lists those that do not count, and says whether `endpoint` has sent its registry.
-pub async fn confirm_cluster<'a>(
-    endpoint: &str,
+/// Returns the cluster of `connection`, which leads to `address`, if it has most of `endpoints`. Otherwise the error is
+/// `InvalidArgument` if one of them answers for another cluster, and else `RetryLater`.
+pub async fn confirm_cluster(
+    address: &str,
     connection: Connection,
-    tls: Option<&TlsContext>,
-    endpoint_count: usize,
-    mut unconfirmed: Vec<&'a String>,
-) -> Result<(), (Vec<&'a String>, bool)> {
-    let is_minority = |part: &[&String]| 2 * part.len() < endpoint_count;
-    if is_minority(&unconfirmed) {
-        return Ok(());
-    }
-    let Some(cluster_id) = connection.remote_hello.cluster_id else { return Err((unconfirmed, false)) };
-    // The second lookup needs the controller.
-    let lookups: [future::BoxFuture<_>; 2] = [
-        Box::pin(fetch_node_addresses(connection)),
-        Box::pin(fetch_removed_addresses(endpoint, cluster_id, tls)),
-    ];
-    let mut has_registry = false;
-    for lookup in lookups {
-        let Ok(Some(addresses)) = timeout(LOOKUP_TIMEOUT, lookup).await else { break };
-        has_registry = true;
+    endpoints: &[String],
+    options: &DialOptions,
+) -> Result<ClusterId, Error> {
+    let Hello { cluster_id, node_id, .. } = connection.remote_hello;
+    let cluster_id = cluster_id.ok_or_else(|| {
+        Error::new(
+            ErrorCode::RetryLater,
+            "the node has not joined a cluster; a new one needs `zonemeta admin bootstrap`",
+        )
+    })?;
+    let is_minority = |part: &[&String]| 2 * part.len() < endpoints.len();
+    let mut unconfirmed = Vec::from_iter(endpoints.iter().filter(|&other| other != address));
+    if !is_minority(&unconfirmed)
+        && node_id.is_some()
+        && let Ok(Some(addresses)) = timeout(LOOKUP_TIMEOUT, fetch_node_addresses(connection)).await
+    {
         unconfirmed.retain(|endpoint| !addresses.contains(endpoint));
         if !is_minority(&unconfirmed) {
             unconfirmed = remove_aliases(unconfirmed, &addresses).await;
         }
-        if is_minority(&unconfirmed) {
-            return Ok(());
+    }
+    let dials = unconfirmed.clone().into_iter().map(|endpoint| async move {
+        let connection = timeout(LOOKUP_TIMEOUT, dial(endpoint, &Hello::new(None, None), options)).await;
+        Some((endpoint, connection.ok()?.ok()?.remote_hello.cluster_id?))
+    });
+    let mut answers = FuturesUnordered::from_iter(dials).filter_map(std::future::ready);
+    let mut conflict = None;
+    while !is_minority(&unconfirmed) {
+        match answers.next().await {
+            Some((endpoint, other_id)) if other_id == cluster_id => {
+                unconfirmed.retain(|&other| other != endpoint)
+            }
+            Some(answer) => conflict = Some(answer),
+            None => {
+                return Err(match conflict {
+                    Some((endpoint, other_id)) => Error::invalid_argument(format!(
+                        "the endpoints have {address} of cluster {cluster_id} and {endpoint} of cluster {other_id}; \
+                         expected the nodes of one cluster"
+                    )),
+                    None => Error::new(
+                        ErrorCode::RetryLater,
+                        format!(
+                            "the endpoints {unconfirmed:?} neither answer for nor are registered in cluster {cluster_id} \
+                             of {address}; expected most endpoints to belong to one cluster, or a cluster ID"
+                        ),
+                    ),
+                });
+            }
         }
     }
-    Err((unconfirmed, has_registry))
+    Ok(cluster_id)
 }
 
-async fn fetch_removed_addresses(
-    endpoint: &str,
-    cluster_id: ClusterId,
-    tls: Option<&TlsContext>,
-) -> Option<Vec<String>> {
-    let cluster_id = Some(Arc::new(cluster_id.into()));
-    let config = ClientConfig { tls: tls.cloned(), cluster_id, ..ClientConfig::new(vec![endpoint.into()]) };
-    Client::new(config).ok()?.with_timeout(LOOKUP_TIMEOUT).list_removed_addresses().await.ok()
-}
-
-async fn fetch_node_addresses(mut connection: Connection) -> Option<Vec<String>> {
-    let (body, mut frame) =
-        (RequestBody::GetMap { start: Position::default(), max_shard_count: 1 }, Vec::new());
+/// Sends the only request of `connection`.
+pub(crate) async fn call_connection(
+    mut connection: Connection,
+    body: RequestBody,
+) -> Result<Result<Reply, Rejection>, TransportError> {
+    let mut frame = Vec::new();
     encode_frame(&Request { id: 1, timeout_ms: LOOKUP_TIMEOUT.as_millis() as u32, body }, &mut frame);
-    connection.write_half.write_all(&frame).await.ok()?;
-    connection.write_half.flush().await.ok()?;
-    let Ok(Reply::Map(map)) = connection.reader.read_message::<Response>().await.ok()?.result else {
-        return None;
-    };
+    connection.write_half.write_all(&frame).await?;
+    connection.write_half.flush().await?;
+    Ok(connection.reader.read_message::<Response>().await?.result)
+}
+
+async fn fetch_node_addresses(connection: Connection) -> Option<Vec<String>> {
+    let body = RequestBody::GetMap { start: Position::default(), max_shard_count: 1 };
+    let Ok(Ok(Reply::Map(map))) = call_connection(connection, body).await else { return None };
     Some(map.nodes.iter().map(|node| node.address.clone()).collect())
 }
 

@@ -4,6 +4,7 @@
 //! protocol logic and performs no I/O, so the deterministic simulator runs the same code.
 
 mod batch;
+mod bootstrap;
 mod bucket_shares;
 mod buckets;
 mod client;
@@ -36,6 +37,7 @@ mod validation;
 mod wakeup_timer;
 
 pub use batch::initialize_batch_budget;
+pub use bootstrap::Bootstrap;
 pub use client::{Client, generate_request_id};
 pub use client_core::ClientCore;
 pub use clock::set_wall_clock_error;

@@ -1,13 +1,9 @@
-//! How a node with an empty disk finds its cluster, or helps to bootstrap it. Any member admits a registered node.
+//! How a node with an empty disk finds its cluster. Any member admits a registered node.
 //!
-//! The initial node with the lowest ID coordinates. It creates the cluster only when every other initial node
-//! has consented to its current proposal, and a node that belongs to a cluster never consents. A node that
-//! consents to a new proposal changes its nonce, so an answer from an earlier coordinator, delayed while that
-//! one lost its disk, cannot start a second cluster.
-//!
-//! If every initial node has lost its disk, only the heartbeats of the nodes that were added later show the cluster.
+//! A node never creates a cluster by itself, because a first start looks like one after the loss of every disk that it
+//! reaches. Only a [`BootstrapRequest`] that names its current disk makes it do so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +12,9 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::Heartbeat;
-use zonemeta_protocol::{ClusterId, ClusterMap, DiskId, NodeId, NodeInfo, ShardDescriptor};
+use zonemeta_protocol::{
+    BootstrapRequest, ClusterId, ClusterMap, DiskId, NodeId, NodeInfo, Rejection, ShardDescriptor,
+};
 use zonemeta_storage::StorageResult;
 
 use crate::disk::{Disk, InitialCluster};
@@ -31,10 +29,11 @@ const HEARTBEAT_WAIT_TICK_COUNT: usize = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum JoinMessage {
+    /// From a node of 0.3.0 that would create a cluster by itself. It is ignored.
     Proposal {
         nonce: u64,
     },
-    /// `consent` is the nonce of a proposal.
+    /// Only a node of 0.3.0 sets `consent`, to the nonce of a proposal.
     Request {
         nonce: u64,
         disk_id: DiskId,
@@ -76,6 +75,16 @@ impl JoinMessage {
     }
 }
 
+fn verify_cluster_id(settings: &NodeSettings, cluster_id: ClusterId) -> io::Result<()> {
+    let Some(expected) = settings.cluster_id.filter(|&expected| expected != cluster_id) else {
+        return Ok(());
+    };
+    let message = format!(
+        "the cluster is {cluster_id}; expected cluster {expected} of the configuration or certificate"
+    );
+    Err(io::Error::new(io::ErrorKind::InvalidInput, message))
+}
+
 /// Fails if `registered_nodes` has this node in another zone than its configuration. The planner would give it the
 /// votes of that zone, and its real zone would hold two voters of a shard.
 pub(crate) fn verify_zone(settings: &NodeSettings, registered_nodes: &[NodeInfo]) -> StorageResult<()> {
@@ -100,30 +109,28 @@ pub struct Joiner {
     rng: SmallRng,
     nonce: u64,
     tick_count: usize,
-    /// False once a cluster is known to exist: the directory holds data without an identity, which a new cluster would
-    /// erase, or an added node has sent a heartbeat.
-    may_bootstrap: bool,
+    /// Why a cluster is known to exist, in case the operator's inventory is outdated.
+    bootstrap_objection: Option<String>,
     /// The node takes part in no bootstrap until `tick_count` reaches this.
     bootstrap_tick: usize,
-    consent: Option<u64>,
-    /// On the coordinator: the disks of the nodes that have consented.
-    consents: BTreeMap<NodeId, DiskId>,
+    /// The nodes that have answered for another cluster.
+    foreign_ids: BTreeSet<NodeId>,
 }
 
 impl Joiner {
     pub(crate) fn new(settings: NodeSettings, disk: Disk, mut rng: SmallRng) -> StorageResult<Joiner> {
-        let may_bootstrap = disk.list_abandoned_directories()?.is_empty();
-        let consents = BTreeMap::from([(settings.node_id, disk.get_disk_id())]);
+        let bootstrap_objection = (disk.list_abandoned_directories()?.first()).map(|path| {
+            format!("{path:?} holds data, which a new cluster would erase; expected an empty data_directory")
+        });
         Ok(Joiner {
             settings,
             disk,
             nonce: rng.random(),
             tick_count: 0,
             rng,
-            may_bootstrap,
+            bootstrap_objection,
             bootstrap_tick: 0,
-            consent: None,
-            consents,
+            foreign_ids: BTreeSet::new(),
         })
     }
 
@@ -138,24 +145,22 @@ impl Joiner {
         self.bootstrap_tick = HEARTBEAT_WAIT_TICK_COUNT;
     }
 
-    /// An initial node that is a member needs no rule, because it never consents.
     pub fn handle_heartbeat(&mut self, &Heartbeat { cluster_id, from, to, .. }: &Heartbeat) {
-        let is_added = self.settings.initial_nodes.iter().all(|node| node.id != from);
-        if self.may_bootstrap && is_added && to == self.settings.node_id {
-            tracing::warn!(
-                "node {from} belongs to cluster {cluster_id} with this node, which therefore starts no new cluster. If no \
-                 node of [[nodes]] is a member any more, add node {from} there and restart this node"
+        let NodeSettings { node_id, initial_nodes, .. } = &self.settings;
+        // A member in `initial_nodes` admits this node.
+        let is_added = initial_nodes.iter().all(|node| node.id != from);
+        if self.bootstrap_objection.is_none()
+            && is_added
+            && to == *node_id
+            && verify_cluster_id(&self.settings, cluster_id).is_ok()
+        {
+            let objection = format!(
+                "node {from} belongs to cluster {cluster_id} with this node. If no node of [[nodes]] is a member any more, \
+                 add node {from} there and restart this node"
             );
-            (self.may_bootstrap, self.consent) = (false, None);
+            tracing::warn!("{objection}");
+            self.bootstrap_objection = Some(objection);
         }
-    }
-
-    fn can_bootstrap(&self) -> bool {
-        self.may_bootstrap && self.tick_count >= self.bootstrap_tick
-    }
-
-    fn find_coordinator(&self) -> Option<NodeId> {
-        self.settings.initial_nodes.iter().map(|node| node.id).min()
     }
 
     /// Call every [`JOIN_INTERVAL`].
@@ -165,87 +170,101 @@ impl Joiner {
         if !(self.tick_count - 1).is_multiple_of(nodes.len().div_ceil(MAX_REQUESTS_PER_TICK)) {
             return Vec::new();
         }
-        // Any member can answer, and the coordinator may be down.
-        let random_node = nodes[self.rng.random_range(0..nodes.len())].id;
-        let targets = self.find_coordinator().into_iter().chain([random_node]);
-        let mut frames: Vec<_> =
-            targets.filter(|&id| id != self.settings.node_id).map(|id| (id, self.build_request())).collect();
-        if self.can_bootstrap() && self.find_coordinator() == Some(self.settings.node_id) {
-            let pending_nodes = nodes.iter().filter(|node| !self.consents.contains_key(&node.id));
-            frames.extend(
-                pending_nodes.map(|node| (node.id, JoinMessage::Proposal { nonce: self.nonce }.into_frame())),
-            );
-        }
-        frames
-    }
-
-    fn build_request(&self) -> PeerFrame {
-        JoinMessage::Request { nonce: self.nonce, disk_id: self.disk.get_disk_id(), consent: self.consent }
-            .into_frame()
+        // The node with the lowest ID is the first member of a new cluster. Later it may be down.
+        let random_id = nodes[self.rng.random_range(0..nodes.len())].id;
+        let targets = nodes.iter().map(|node| node.id).min().into_iter().chain([random_id]);
+        let request =
+            JoinMessage::Request { nonce: self.nonce, disk_id: self.disk.get_disk_id(), consent: None };
+        targets
+            .filter(|&id| id != self.settings.node_id)
+            .map(|id| (id, request.clone().into_frame()))
+            .collect()
     }
 
     /// Blocks on the disk when the node joins.
-    pub fn handle_frame(
-        &mut self,
-        from: NodeId,
-        frame: PeerFrame,
-    ) -> StorageResult<Vec<(NodeId, PeerFrame)>> {
-        let (FrameBody::Join(message), false) = (frame.0, self.is_joined()) else { return Ok(Vec::new()) };
-        match message {
-            JoinMessage::Proposal { nonce }
-                if self.can_bootstrap() && self.find_coordinator() == Some(from) =>
-            {
-                if self.consent.replace(nonce) != Some(nonce) {
-                    self.nonce = self.rng.random();
-                }
-                return Ok(vec![(from, self.build_request())]);
-            }
-            JoinMessage::Request { disk_id, consent, .. }
-                if self.may_bootstrap && consent == Some(self.nonce) =>
-            {
-                self.consents.insert(from, disk_id);
-                if self.settings.initial_nodes.iter().all(|node| self.consents.contains_key(&node.id)) {
-                    self.bootstrap_cluster()?;
-                }
-            }
-            JoinMessage::Response { cluster_version, response } => {
-                self.handle_response(response, cluster_version)?
-            }
-            _ => {}
-        }
-        Ok(Vec::new())
-    }
-
-    fn handle_response(&mut self, response: JoinResponse, cluster_version: u32) -> StorageResult<()> {
+    pub fn handle_frame(&mut self, from: NodeId, frame: PeerFrame) -> StorageResult<()> {
+        let FrameBody::Join(JoinMessage::Response { cluster_version, response }) = frame.0 else {
+            return Ok(());
+        };
         let JoinResponse { nonce, initial_cluster, nodes, controller } = response;
-        if nonce != self.nonce {
+        if nonce != self.nonce || self.is_joined() {
             return Ok(());
         }
-        // Removed nodes that restart with empty disks bootstrap again, and this node may have consented.
-        let is_founder =
-            initial_cluster.disk_ids.get(&self.settings.node_id) == Some(&self.disk.get_disk_id());
-        let mut configured_ids = self.settings.initial_nodes.iter().map(|node| node.id);
-        if is_founder && let Some(id) = configured_ids.find(|id| !initial_cluster.disk_ids.contains_key(id)) {
-            tracing::warn!(
-                "ignoring the new cluster {}, which lacks node {id} of [[nodes]]",
-                initial_cluster.map.cluster_id
-            );
+        if let Err(error) = verify_cluster_id(&self.settings, initial_cluster.map.cluster_id) {
+            if self.foreign_ids.insert(from) {
+                tracing::warn!(%error, "ignoring node {from} of [[nodes]]");
+            }
             return Ok(());
         }
         let map = ClusterMap { nodes, controller: *controller, ..initial_cluster.map.clone() };
         self.join_cluster(initial_cluster, &map, cluster_version)
     }
 
-    fn bootstrap_cluster(&mut self) -> StorageResult<()> {
+    /// Blocks on the disk when the node creates the cluster.
+    pub fn handle_bootstrap(
+        &mut self,
+        request: &BootstrapRequest,
+    ) -> StorageResult<Result<DiskId, Rejection>> {
+        if self.is_joined() || self.tick_count < self.bootstrap_tick {
+            return Ok(Err(Rejection::Overloaded { retry_after_ms: JOIN_INTERVAL.as_millis() as u32 }));
+        }
+        if let Err(reason) = self.validate_bootstrap(request) {
+            return Ok(Err(Rejection::InvalidArgument(reason)));
+        }
+        if !request.disk_ids.is_empty() {
+            self.create_cluster(request)?;
+        }
+        Ok(Ok(self.disk.get_disk_id()))
+    }
+
+    /// For simulations, in place of `zonemeta admin bootstrap`: adds this node's disk to `request` unless it has one, and
+    /// creates the cluster once it has every node's.
+    pub fn advance_bootstrap(&mut self, request: &mut BootstrapRequest) -> StorageResult<()> {
+        let node_id = self.settings.node_id;
+        if request.zones.contains_key(&node_id)
+            && !request.disk_ids.contains_key(&node_id)
+            && let Ok(disk_id) =
+                self.handle_bootstrap(&BootstrapRequest { disk_ids: BTreeMap::new(), ..request.clone() })?
+        {
+            request.disk_ids.insert(node_id, disk_id);
+        }
+        match request.find_creator() == Some(node_id) {
+            true => self.handle_bootstrap(request).map(drop),
+            false => Ok(()),
+        }
+    }
+
+    fn validate_bootstrap(&self, request: &BootstrapRequest) -> Result<(), String> {
+        let (node_id, disk_id) = (self.settings.node_id, self.disk.get_disk_id());
+        self.bootstrap_objection.clone().map_or(Ok(()), Err)?;
+        verify_cluster_id(&self.settings, request.cluster_id).map_err(|error| error.to_string())?;
+        let zones = BootstrapRequest::new(request.cluster_id, &self.settings.initial_nodes).zones;
+        if let Some(id) =
+            zones.keys().chain(request.zones.keys()).find(|id| zones.get(id) != request.zones.get(id))
+        {
+            return Err(format!(
+                "[[nodes]] and the inventory differ in node {id}; expected the same nodes and zones"
+            ));
+        }
+        let is_creator = request.find_creator() == Some(node_id) && request.disk_ids[&node_id] == disk_id;
+        if !request.disk_ids.is_empty() && !is_creator {
+            return Err(format!(
+                "disk_ids does not start with disk {disk_id} of node {node_id}, or lacks a node"
+            ));
+        }
+        Ok(())
+    }
+
+    fn create_cluster(&mut self, request: &BootstrapRequest) -> StorageResult<()> {
         let NodeSettings { initial_nodes, shards_per_node, initial_map, .. } = &self.settings;
-        let cluster_id = ClusterId(self.rng.random());
+        let cluster_id = request.cluster_id;
         let map = match initial_map {
             Some(map) => ClusterMap { cluster_id, ..ClusterMap::clone(map) },
             None => zonemeta_placement::plan_initial_map(cluster_id, initial_nodes, *shards_per_node)
                 .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.message))?,
         };
         self.join_cluster(
-            Arc::new(InitialCluster { map: map.clone(), disk_ids: self.consents.clone() }),
+            Arc::new(InitialCluster { map: map.clone(), disk_ids: request.disk_ids.clone() }),
             &map,
             self.settings.initial_cluster_version,
         )

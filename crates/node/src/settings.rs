@@ -4,13 +4,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_protocol::{ClusterMap, NodeId, NodeInfo, WIRE_VERSION};
+use zonemeta_protocol::{ClusterId, ClusterMap, NodeId, NodeInfo, WIRE_VERSION};
 use zonemeta_replication::ReplicationSettings;
 use zonemeta_storage::LogOptions;
 
 #[derive(Clone, Debug)]
 pub struct NodeSettings {
     pub node_id: NodeId,
+    /// The only cluster that the node joins or serves, if its configuration or certificate names one.
+    pub cluster_id: Option<ClusterId>,
     /// The nodes with which the cluster bootstraps. Their addresses override the stored ones.
     pub initial_nodes: Vec<NodeInfo>,
     pub data_directory: PathBuf,
@@ -59,6 +61,7 @@ impl NodeSettings {
             data_directory,
             worker_count: 1,
             shards_per_node: 16,
+            cluster_id: None,
             initial_map: None,
             initial_cluster_version: WIRE_VERSION,
             outcome_retention: Duration::from_secs(3600),

@@ -8,7 +8,8 @@ use rcgen::{
 };
 use ring::digest;
 use ring::rand::{SecureRandom, SystemRandom};
-use zonemeta_transport::{Identity, NODE_SERVER_NAME};
+use zonemeta_protocol::ClusterId;
+use zonemeta_transport::{Identity, NODE_SERVER_NAME, format_cluster_name};
 
 const AUTHORITY_VALIDITY_DAYS: i64 = 20 * 365;
 /// The longest validity that macOS accepts for a server certificate is 825 days.
@@ -40,10 +41,12 @@ impl CertificateAuthority {
     pub fn issue_certificate(
         &self,
         identity: Identity,
+        cluster_id: Option<ClusterId>,
         host: Option<&str>,
         key: &KeyPair,
     ) -> anyhow::Result<String> {
         let mut names = vec![identity.to_dns_name()];
+        names.extend(cluster_id.map(format_cluster_name));
         let mut purposes = vec![ExtendedKeyUsagePurpose::ClientAuth];
         if let Some(host) = host {
             names.extend([NODE_SERVER_NAME.to_owned(), host.to_owned()]);

@@ -57,8 +57,7 @@ impl Inventory {
 
     /// Returns the inventory of a new cluster, with a random ID.
     pub fn generate(nodes: &[NodeInfo]) -> anyhow::Result<Inventory> {
-        let cluster_id = ClusterId(u64::from_le_bytes(generate_secret()?));
-        let mut inventory = Inventory { awaits_bootstrap: true, ..Inventory::new(cluster_id) };
+        let mut inventory = Inventory { awaits_bootstrap: true, ..Inventory::new(generate_cluster_id()?) };
         inventory.insert_nodes(nodes).map(|()| inventory)
     }
 
@@ -170,6 +169,10 @@ impl Inventory {
         let text = HEADER.to_owned() + &toml::to_string(self)?;
         OsFileSystem.replace_file(path, text.as_bytes()).with_context(|| format!("cannot write {path:?}"))
     }
+}
+
+pub(crate) fn generate_cluster_id() -> anyhow::Result<ClusterId> {
+    Ok(ClusterId(u64::from_le_bytes(generate_secret()?)))
 }
 
 /// Excludes every other writer of the file until it is dropped.

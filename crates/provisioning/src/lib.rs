@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use rcgen::KeyPair;
-use zonemeta_protocol::{NodeId, NodeInfo};
+use zonemeta_protocol::{ClusterId, NodeId, NodeInfo};
 use zonemeta_server::{NodeConfig, TlsConfig, split_address, validate_node_count};
 use zonemeta_storage::{FileSystem, OsFileSystem};
 use zonemeta_transport::{IDENTITY_SUFFIX, Identity, Role, TlsFiles};
@@ -53,9 +53,21 @@ pub struct GeneratedCluster {
 ///
 /// Writes nothing if `hosts` is invalid or `output_directory` has any entry.
 pub fn generate_cluster(hosts: &[HostSpec], output_directory: &Path) -> anyhow::Result<GeneratedCluster> {
-    let configs = build_configs(hosts)?;
+    generate_cluster_with_id(hosts, output_directory, inventory::generate_cluster_id()?)
+}
+
+/// Like [`generate_cluster`], for a test whose stored disks must match the credentials of its next run.
+pub fn generate_cluster_with_id(
+    hosts: &[HostSpec],
+    output_directory: &Path,
+    cluster_id: ClusterId,
+) -> anyhow::Result<GeneratedCluster> {
+    let mut configs = build_configs(hosts)?;
+    let inventory = Inventory { cluster_id, ..Inventory::generate(&configs[0].nodes)? };
+    configs.iter_mut().for_each(|config| config.cluster_id = Some(inventory.cluster_id));
     let generator = create_authority(output_directory, &(hex::encode(generate_secret::<32>()?) + "\n"))?;
-    Inventory::generate(&configs[0].nodes)?.create_file(&output_directory.join(INVENTORY_FILE_NAME))?;
+    let generator = generator.bind_cluster(inventory.cluster_id)?;
+    inventory.create_file(&output_directory.join(INVENTORY_FILE_NAME))?;
     let write_client = |identity| generator.write_directory(identity, None, None);
     Ok(GeneratedCluster {
         node_configs: configs.iter().map(|config| generator.write_node(config)).collect::<Result<_, _>>()?,
@@ -86,13 +98,27 @@ pub struct NodeGenerator {
     output_directory: PathBuf,
     /// `None` for a cluster without TLS.
     authority: Option<CertificateAuthority>,
+    /// For certificates. `None` in a directory from before 0.4.0 that has no inventory.
+    cluster_id: Option<ClusterId>,
 }
 
 impl NodeGenerator {
     /// With TLS, `output_directory` must be one that [`generate_cluster`] wrote.
     pub fn open(output_directory: &Path, has_tls: bool) -> anyhow::Result<NodeGenerator> {
         let authority = has_tls.then(|| load_authority(output_directory)).transpose()?;
-        Ok(NodeGenerator { output_directory: output_directory.into(), authority })
+        let cluster_id = if has_tls { find_cluster_id(output_directory)? } else { None };
+        Ok(NodeGenerator { output_directory: output_directory.into(), authority, cluster_id })
+    }
+
+    /// Fails if the directory has the credentials of another cluster.
+    pub fn bind_cluster(mut self, expected: ClusterId) -> anyhow::Result<NodeGenerator> {
+        let cluster_id = *self.cluster_id.get_or_insert(expected);
+        ensure!(
+            cluster_id == expected,
+            "{:?} is for cluster {cluster_id}; expected cluster {expected}",
+            self.output_directory
+        );
+        Ok(self)
     }
 
     /// `nodes` must include each ID of `hosts`. Each shard's leader applies its own grace period and outcome retention, so
@@ -193,7 +219,7 @@ impl NodeGenerator {
                     .with_context(|| format!("cannot copy {source:?}"))
             };
             let key = generate_key()?;
-            let certificate = authority.issue_certificate(identity, host, &key)?;
+            let certificate = authority.issue_certificate(identity, self.cluster_id, host, &key)?;
             write_new_file(&files.key, &key.serialize_pem(), SECRET_MODE)?;
             write_new_file(&files.certificate, &certificate, PUBLIC_MODE)?;
             copy_file(&files.ca)?;
@@ -210,6 +236,27 @@ impl NodeGenerator {
     }
 }
 
+/// Returns the cluster of the inventory and the certificates in `output_directory`. Fails if they differ.
+fn find_cluster_id(output_directory: &Path) -> anyhow::Result<Option<ClusterId>> {
+    let mut cluster_ids =
+        BTreeSet::from_iter(load_inventory(output_directory)?.map(|inventory| inventory.cluster_id.0));
+    for entry in fs::read_dir(output_directory)? {
+        // A renewal replaces a missing or invalid certificate.
+        let cluster_id = TlsFiles::from_directory(&entry?.path()).read_cluster_id().ok().flatten();
+        cluster_ids.extend(cluster_id.map(|cluster_id| cluster_id.0));
+    }
+    ensure!(
+        cluster_ids.len() <= 1,
+        "the inventory and the certificates in {output_directory:?} name the clusters {cluster_ids:?}; expected one"
+    );
+    Ok(cluster_ids.pop_first().map(ClusterId))
+}
+
+fn load_inventory(output_directory: &Path) -> anyhow::Result<Option<Inventory>> {
+    let path = output_directory.join(INVENTORY_FILE_NAME);
+    path.try_exists()?.then(|| Inventory::load(&path)).transpose()
+}
+
 fn load_authority(output_directory: &Path) -> anyhow::Result<CertificateAuthority> {
     let files = TlsFiles::from_directory(&output_directory.join(AUTHORITY_DIRECTORY));
     CertificateAuthority::new(read_key(&files.key)?)
@@ -219,10 +266,11 @@ fn load_authority(output_directory: &Path) -> anyhow::Result<CertificateAuthorit
 /// Keys stay the same, so replacing one file completes a renewal.
 pub fn renew_certificates(output_directory: &Path) -> anyhow::Result<usize> {
     let authority = load_authority(output_directory)?;
-    let mut renewed_count = 0;
+    let (cluster_id, mut renewed_count) = (find_cluster_id(output_directory)?, 0);
     for (directory, identity, host) in list_subjects(output_directory)? {
         let files = TlsFiles::from_directory(&directory);
-        let certificate = authority.issue_certificate(identity, host.as_deref(), &read_key(&files.key)?)?;
+        let certificate =
+            authority.issue_certificate(identity, cluster_id, host.as_deref(), &read_key(&files.key)?)?;
         let temporary_path = files.certificate.with_extension(format!("{}.tmp", std::process::id()));
         write_new_file(&temporary_path, &certificate, PUBLIC_MODE)?;
         fs::rename(&temporary_path, &files.certificate)?;
@@ -233,7 +281,7 @@ pub fn renew_certificates(output_directory: &Path) -> anyhow::Result<usize> {
 }
 
 /// Writes a copy of `source_directory` with a new CA and new keys, and returns the number of certificates. Identities,
-/// configurations and the heartbeat key stay the same.
+/// configurations, the inventory and the heartbeat key stay the same.
 pub fn replace_authority(source_directory: &Path, output_directory: &Path) -> anyhow::Result<usize> {
     let read_text =
         |path: PathBuf| fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"));
@@ -243,7 +291,11 @@ pub fn replace_authority(source_directory: &Path, output_directory: &Path) -> an
         let is_node = matches!(identity, Identity::Node(_));
         subjects.push((identity, host, is_node.then(|| read_text(directory.join(CONFIG_FILE))).transpose()?));
     }
-    let generator = create_authority(output_directory, &heartbeat_key)?;
+    let (cluster_id, inventory) = (find_cluster_id(source_directory)?, load_inventory(source_directory)?);
+    let generator = NodeGenerator { cluster_id, ..create_authority(output_directory, &heartbeat_key)? };
+    inventory
+        .map(|inventory| inventory.create_file(&output_directory.join(INVENTORY_FILE_NAME)))
+        .transpose()?;
     for (identity, host, config_text) in &subjects {
         generator.write_directory(*identity, host.as_deref(), config_text.as_deref())?;
     }

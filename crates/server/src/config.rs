@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{Error, MAX_NODE_COUNT, NodeId, NodeInfo, limits};
+use zonemeta_protocol::{ClusterId, Error, MAX_NODE_COUNT, NodeId, NodeInfo, limits};
 use zonemeta_transport::TlsFiles;
 
 const ZONE_COUNT: usize = 3;
@@ -16,6 +16,9 @@ const ZONE_COUNT: usize = 3;
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     pub id: NodeId,
+    /// The only cluster that the node joins or serves. Defaults to that of its certificate.
+    #[serde(default, with = "crate::quoted_id")]
+    pub cluster_id: Option<ClusterId>,
     pub data_directory: PathBuf,
     /// Where the native protocol (TCP) and heartbeats (UDP) bind. Defaults to this node's address in `nodes`.
     pub listen_address: Option<String>,
@@ -70,6 +73,7 @@ impl NodeConfig {
     ) -> NodeConfig {
         NodeConfig {
             id,
+            cluster_id: None,
             data_directory,
             listen_address: None,
             http_address,

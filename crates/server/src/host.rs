@@ -30,6 +30,10 @@ pub(crate) struct ProcessState {
 }
 
 impl ProcessState {
+    pub fn get_configured_cluster_id(&self) -> Option<ClusterId> {
+        self.config.cluster_id.or_else(|| self.tls.as_ref()?.get_cluster_id())
+    }
+
     /// Consults the registry, or the configuration until the node has joined.
     pub fn find_node(&self, node_id: NodeId) -> Option<NodeInfo> {
         match self.map.get() {

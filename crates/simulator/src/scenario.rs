@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use zonemeta_engine::EngineOptions;
 use zonemeta_node::NodeSettings;
-use zonemeta_protocol::{ClusterMap, ClusterSettings, NodeInfo};
+use zonemeta_protocol::{BootstrapRequest, ClusterId, ClusterMap, ClusterSettings, NodeInfo};
 use zonemeta_storage::memory::EngineFaults;
 
 use crate::disk::DATA_DIRECTORY;
@@ -154,6 +154,10 @@ impl Scenario {
         }
         // A thousand engines must fit in memory.
         EngineOptions { cache_bytes: 1 << 20, buffer_bytes: 2 << 20, hash_seed, ..EngineOptions::default() }
+    }
+
+    pub fn build_bootstrap_request(&self) -> BootstrapRequest {
+        BootstrapRequest::new(ClusterId(1), &Vec::from_iter((0..self.initial_node_count).map(describe_node)))
     }
 
     /// Tunables differ between the starts of a node. After bootstrap, its configuration lists every machine.

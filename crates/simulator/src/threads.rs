@@ -210,8 +210,8 @@ impl World {
             unreachable!("node {node} has joined")
         };
         let frames = match frame {
-            Some((from, frame)) => joiner.handle_frame(from, frame)?,
-            None => joiner.handle_tick(),
+            Some((from, frame)) => joiner.handle_frame(from, frame).map(|()| Vec::new())?,
+            None => joiner.advance_bootstrap(&mut self.bootstrap).map(|()| joiner.handle_tick())?,
         };
         if joiner.is_joined() {
             self.stop_process(node, StopKind::Crash, MILLISECOND);

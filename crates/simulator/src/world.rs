@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-use zonemeta_protocol::NodeId;
+use zonemeta_protocol::{BootstrapRequest, NodeId};
 
 use crate::clients::{ClientEvent, Clients};
 use crate::damage::Damage;
@@ -62,6 +62,8 @@ pub struct World {
     pub clients: Clients,
     pub workload: Workload,
     pub model: ModelWorkload,
+    /// The operator repeats it for ever, with the first disk that each node has reported.
+    pub bootstrap: BootstrapRequest,
     pub operator: Operator,
     pub damage: Damage,
     pub durability: Durability,
@@ -100,6 +102,7 @@ impl World {
             clients: Clients::default(),
             workload: Workload::default(),
             model: ModelWorkload::generate(&mut random),
+            bootstrap: scenario.build_bootstrap_request(),
             operator: Operator::new(&scenario),
             damage: Damage::default(),
             durability: Durability::default(),

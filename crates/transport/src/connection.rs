@@ -12,12 +12,12 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
-use zonemeta_protocol::{Hello, SUPPORTED_VERSIONS, codec};
+use zonemeta_protocol::{ClusterId, Hello, SUPPORTED_VERSIONS, codec};
 
 use crate::connector::{connect_addresses, record_handshake};
 use crate::frame_buffer::FrameBuffer;
 use crate::frame_writer::encode_frame;
-use crate::tls::parse_identity;
+use crate::tls::{parse_cluster_id, parse_identity};
 use crate::{
     FrameReader, FrameSocket, Identity, MAX_RESPONSE_BYTES, NODE_SERVER_NAME, Role, TlsContext,
     TransportError,
@@ -156,7 +156,7 @@ async fn dial_socket(address: &str, options: &DialOptions) -> Result<(Socket, So
             None => Socket::Tcp(socket),
             Some(tls) => {
                 let server_name = ServerName::try_from(NODE_SERVER_NAME).expect("a valid DNS name");
-                Socket::from_tls(tls.get_connector().connect(server_name, socket).await?.into())?
+                Socket::from_tls(tls.get_connector().connect(server_name, socket).await?.into(), tls)?
             }
         };
         if let Some(identity) = socket.get_identity().filter(|identity| Identity::CLIENTS.contains(identity))
@@ -190,7 +190,7 @@ async fn authenticate_accepted_socket(
         return Err(TransportError::Closed);
     }
     run_with_timeout("the TLS handshake", HANDSHAKE_TIMEOUT, async {
-        Socket::from_tls(tls.get_acceptor().accept(socket).await?.into())
+        Socket::from_tls(tls.get_acceptor().accept(socket).await?.into(), tls)
     })
     .await
 }
@@ -211,12 +211,14 @@ impl Stream {
 }
 
 impl Socket {
-    fn from_tls(stream: TlsStream<TcpStream>) -> Result<Socket, TransportError> {
+    /// HTTP and gRPC have no `Hello`, so only this check keeps their callers from another cluster under the same CA.
+    fn from_tls(stream: TlsStream<TcpStream>, tls: &TlsContext) -> Result<Socket, TransportError> {
         let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first());
-        let identity = certificate
+        let (identity, cluster_id) = certificate
             .ok_or_else(|| "the remote end sent no certificate".to_owned())
-            .and_then(parse_identity)
+            .and_then(|certificate| Ok((parse_identity(certificate)?, parse_cluster_id(certificate)?)))
             .map_err(TransportError::Unauthenticated)?;
+        compare_cluster_ids(tls.get_cluster_id(), cluster_id)?;
         Ok(Socket::Tls(Box::new(stream), identity))
     }
 
@@ -367,11 +369,7 @@ fn validate_hello(local: &Hello, remote: &Hello, identity: Option<Identity>) -> 
             remote.cluster_version
         )));
     }
-    if let (Some(local), Some(remote)) = (local.cluster_id, remote.cluster_id)
-        && local != remote
-    {
-        return Err(TransportError::ForeignCluster { local, remote });
-    }
+    compare_cluster_ids(local.cluster_id, remote.cluster_id)?;
     if let (Some(node_id), Some(identity)) = (remote.node_id, identity)
         && identity != Identity::Node(node_id)
     {
@@ -380,6 +378,13 @@ fn validate_hello(local: &Hello, remote: &Hello, identity: Option<Identity>) -> 
         )));
     }
     Ok(())
+}
+
+fn compare_cluster_ids(local: Option<ClusterId>, remote: Option<ClusterId>) -> Result<(), TransportError> {
+    match local.zip(remote) {
+        Some((local, remote)) if local != remote => Err(TransportError::ForeignCluster { local, remote }),
+        _ => Ok(()),
+    }
 }
 
 async fn run_with_timeout<T>(

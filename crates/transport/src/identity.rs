@@ -2,12 +2,23 @@
 
 use std::fmt;
 
-use zonemeta_protocol::{Access, Error, ErrorCode, NodeId, Operation, RequestBody};
+use zonemeta_protocol::{Access, ClusterId, Error, ErrorCode, NodeId, Operation, RequestBody};
 
 /// A DNS name in every certificate of a node or a proxy, and in no other. Dialers verify it in place of the host name.
 pub const NODE_SERVER_NAME: &str = "node.zonemeta.invalid";
 /// Ends each DNS name that states an [`Identity`].
 pub const IDENTITY_SUFFIX: &str = ".zonemeta.invalid";
+
+/// Returns the DNS name that restricts a certificate to one cluster. Release 0.3.0 ignores it.
+pub fn format_cluster_name(cluster_id: ClusterId) -> String {
+    format!("cluster-{cluster_id}{IDENTITY_SUFFIX}")
+}
+
+/// Returns `None` for a name of another kind.
+pub(crate) fn parse_cluster_name(dns_name: &str) -> Option<Result<ClusterId, String>> {
+    let id = dns_name.strip_suffix(IDENTITY_SUFFIX)?.strip_prefix("cluster-")?.parse().map(ClusterId);
+    Some(id.map_err(|_| format!("the certificate has the name {dns_name:?}; expected a decimal cluster ID")))
+}
 
 /// Each role may do everything that the roles before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

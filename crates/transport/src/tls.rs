@@ -11,7 +11,9 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use zonemeta_protocol::ClusterId;
 
+use crate::identity::parse_cluster_name;
 use crate::{Identity, NODE_SERVER_NAME};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,6 +35,12 @@ impl TlsFiles {
             certificate: directory.join("certificate.pem"),
             key: directory.join("key.pem"),
         }
+    }
+
+    /// Returns the cluster that the certificate names.
+    pub fn read_cluster_id(&self) -> io::Result<Option<ClusterId>> {
+        let chain = parse_certificates(&self.certificate, &std::fs::read(&self.certificate)?)?;
+        parse_cluster_id(&chain[0]).map_err(|error| describe_invalid_file(&self.certificate, error))
     }
 
     fn read_contents(&self) -> io::Result<PemContents> {
@@ -57,6 +65,8 @@ struct PemContents {
 
 struct Credentials {
     identity: Identity,
+    /// From the certificate, an earlier one or [`TlsContext::bind_cluster`]. It never changes once it is set.
+    cluster_id: Option<ClusterId>,
     expiry_time_s: i64,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -81,6 +91,15 @@ impl Credentials {
             certificate.verify_is_valid_for_subject_name(&name)?;
         }
         verify_usage(webpki::KeyUsage::client_auth())
+    }
+
+    fn bind_cluster(&mut self, expected: ClusterId) -> Result<(), String> {
+        match *self.cluster_id.get_or_insert(expected) {
+            cluster_id if cluster_id == expected => Ok(()),
+            cluster_id => {
+                Err(format!("the certificate is for cluster {cluster_id}; expected cluster {expected}"))
+            }
+        }
     }
 
     /// A proxy or a client may change its role. Credentials that fail verification themselves accept any successor of
@@ -123,6 +142,17 @@ impl TlsContext {
         self.0.read().unwrap().identity
     }
 
+    /// Returns the only cluster whose certificates this side accepts, besides those that name none.
+    pub fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.0.read().unwrap().cluster_id
+    }
+
+    /// Sets the cluster of a certificate that names none. Fails if it names another.
+    pub fn bind_cluster(&self, cluster_id: ClusterId) -> io::Result<()> {
+        let result = self.0.write().unwrap().bind_cluster(cluster_id);
+        result.map_err(|reason| io::Error::new(io::ErrorKind::InvalidInput, reason))
+    }
+
     /// Returns the Unix time at which this side's certificate expires.
     pub fn get_expiry_time_s(&self) -> i64 {
         self.0.read().unwrap().expiry_time_s
@@ -162,12 +192,12 @@ fn poll_files(files: &TlsFiles, mut loaded: PemContents, credentials: &Weak<RwLo
             continue;
         };
         let result = parse_credentials(files, &contents).and_then(|reloaded| {
-            let validation = credentials.read().unwrap().validate_replacement(&reloaded);
-            validation.map(|()| reloaded).map_err(|reason| describe_invalid_file(&files.certificate, reason))
+            replace_credentials(&credentials, reloaded)
+                .map_err(|reason| describe_invalid_file(&files.certificate, reason))
         });
         match result {
-            Ok(reloaded) => {
-                (*credentials.write().unwrap(), loaded) = (reloaded, contents);
+            Ok(()) => {
+                loaded = contents;
                 tracing::info!(certificate = ?files.certificate, "reloaded the TLS files");
             }
             Err(_) if refused.as_ref() == Some(&contents) => {}
@@ -179,23 +209,36 @@ fn poll_files(files: &TlsFiles, mut loaded: PemContents, credentials: &Weak<RwLo
     }
 }
 
+fn replace_credentials(
+    credentials: &RwLock<Credentials>,
+    mut replacement: Credentials,
+) -> Result<(), String> {
+    credentials.read().unwrap().validate_replacement(&replacement)?;
+    let mut credentials = credentials.write().unwrap();
+    credentials.cluster_id.map(|cluster_id| replacement.bind_cluster(cluster_id)).transpose()?;
+    *credentials = replacement;
+    Ok(())
+}
+
 fn parse_credentials(files: &TlsFiles, contents: &PemContents) -> io::Result<Credentials> {
     let mut roots = RootCertStore::empty();
     for certificate in parse_certificates(&files.ca, &contents.ca)? {
         roots.add(certificate).map_err(|error| describe_invalid_file(&files.ca, error))?;
     }
     let chain = parse_certificates(&files.certificate, &contents.certificate)?;
-    let identity =
-        parse_identity(&chain[0]).map_err(|error| describe_invalid_file(&files.certificate, error))?;
+    let describe_error = |error| describe_invalid_file(&files.certificate, error);
+    let identity = parse_identity(&chain[0]).map_err(describe_error)?;
+    let cluster_id = parse_cluster_id(&chain[0]).map_err(describe_error)?;
     let key = PrivateKeyDer::from_pem_slice(&contents.key)
         .map_err(|error| describe_invalid_file(&files.key, error))?;
-    build_credentials(identity, Arc::new(roots), chain, key)
+    build_credentials(identity, cluster_id, Arc::new(roots), chain, key)
         .map_err(|error| describe_invalid_file(&files.key, error))
 }
 
 /// Session resumption is off, so every connection is verified against the current CA file.
 fn build_credentials(
     identity: Identity,
+    cluster_id: Option<ClusterId>,
     roots: Arc<RootCertStore>,
     chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
@@ -220,6 +263,7 @@ fn build_credentials(
         .with_client_auth_cert(chain.clone(), key)?;
     Ok(Credentials {
         identity,
+        cluster_id,
         expiry_time_s,
         connector: Arc::new(client).into(),
         acceptor: Arc::new(server).into(),
@@ -246,6 +290,16 @@ pub(crate) fn parse_identity(certificate: &CertificateDer<'_>) -> Result<Identit
             identities.len(),
             Identity::ReadOnly.to_dns_name()
         )),
+    }
+}
+
+pub(crate) fn parse_cluster_id(certificate: &CertificateDer<'_>) -> Result<Option<ClusterId>, String> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).map_err(|error| error.to_string())?;
+    let cluster_ids: Vec<_> =
+        certificate.valid_dns_names().filter_map(parse_cluster_name).collect::<Result<_, _>>()?;
+    match cluster_ids[..] {
+        [] | [_] => Ok(cluster_ids.first().copied()),
+        _ => Err(format!("the certificate names {} clusters; expected at most one", cluster_ids.len())),
     }
 }
 

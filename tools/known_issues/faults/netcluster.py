@@ -124,6 +124,7 @@ class Cluster:
             self.apply_settings(node)
         for node in self.nodes:
             self.start_node(node)
+        run(f"{BINARY} admin bootstrap --credentials {self.directory}/administrator")
         if self.has_proxy:
             run(f"{BINARY} admin add-proxy --output-dir {self.directory} --role administrator {get_address(PROXY)}")
             self.add_host(PROXY)

@@ -51,6 +51,7 @@ def main(is_control):
             command = f"setpriv --pdeathsig KILL {BINARY} node --config {path}".split()
             cleanup.callback(cleanup.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
         program = f"{BINARY} --endpoint {addresses[0]} --credentials {directory}/cluster/administrator"
+        run(f"{program} admin bootstrap")
         deadline = time.monotonic() + 60
         while subprocess.run(f"{program} bucket create photos --stripe-count 64".split(), check=False).returncode:
             if time.monotonic() > deadline:

@@ -6,17 +6,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use tokio::runtime::Runtime;
-use zonemeta_client::{Client, ClientConfig, Options};
+use zonemeta_client::{Bootstrap, Client, ClientConfig, Options};
 use zonemeta_protocol::{
-    ClusterMap, ClusterStatus, ControlRequest, ControlResponse, Error, ErrorCode, NodeId, Operation, Output,
-    Position, Reply, RequestBody, ShardStatus,
+    ClusterId, ClusterMap, ClusterStatus, ControlRequest, ControlResponse, Error, ErrorCode, NodeId,
+    NodeInfo, Operation, Output, Position, Reply, RequestBody, ShardStatus,
 };
-use zonemeta_testbed::{Action, Fault, Testbed};
+use zonemeta_testbed::{Action, Fault, NodeDescription, Testbed};
 
 use super::proxies::Proxy;
 use crate::generator::CallerConfig;
 
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The same in every run, so that stored disk images match new credentials. Each testbed has its own network.
+pub const CLUSTER_ID: ClusterId = ClusterId(1);
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -52,6 +54,22 @@ impl<'a> Cluster<'a> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let client = runtime.block_on(async { Client::new(config.clone()) })?;
         Ok(Cluster { testbed, client, runtime, proxies: Vec::new(), config })
+    }
+
+    /// Creates the cluster, unless one of `nodes` is a member.
+    pub fn bootstrap_nodes(&self, nodes: &[NodeDescription]) -> Result<(), Error> {
+        let describe_node = |node: &NodeDescription| NodeInfo {
+            id: NodeId(node.id as u16),
+            zone: node.zone_name.clone(),
+            address: node.address.to_string(),
+        };
+        let (nodes, tls) = (nodes.iter().map(describe_node).collect(), self.config.tls.clone());
+        let cluster_id = tls.as_ref().and_then(|tls| tls.get_cluster_id()).unwrap_or(CLUSTER_ID);
+        let bootstrap = Bootstrap::new(cluster_id, nodes, tls, SERVICE_TIMEOUT);
+        self.runtime.block_on(async {
+            let Some(disk_ids) = bootstrap.fetch_empty_disks().await? else { return Ok(()) };
+            bootstrap.create_cluster(disk_ids).await
+        })
     }
 
     pub fn has_tls(&self) -> bool {

@@ -20,6 +20,7 @@ use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use zonemeta_checker::CheckOptions;
 use zonemeta_client::{ClientConfig, ClientTls};
+use zonemeta_provisioning::{HostSpec, generate_cluster_with_id};
 use zonemeta_testbed::{Namespaces, Testbed, TestbedSettings};
 use zonemeta_transport::TlsFiles;
 
@@ -35,7 +36,6 @@ use crate::probe_keys::ProbeKeys;
 use crate::report::{REPORT_FILE, Report};
 use crate::workload::{ZONE_COUNT, scale_quantity};
 
-const CREDENTIALS_DIRECTORY: &str = "credentials";
 const HISTORY_DIRECTORY: &str = "history";
 /// The operations in flight per node before and after the schedule: enough to fill the servers' batches.
 const PENDING_OPERATIONS_PER_NODE: usize = 512;
@@ -71,9 +71,8 @@ pub fn run_on_testbed(
     let mut report = start_report(plan)?;
     let spare_node_count = plan.workload.count_added_nodes(plan.node_count);
     let node_count = plan.node_count + spare_node_count;
-    let credentials = arguments.tls.then(|| generate_credentials(&program, node_count)).transpose()?;
-    let generated_directory =
-        credentials.as_ref().map(|directory| directory.path().join(CREDENTIALS_DIRECTORY));
+    let credentials = arguments.tls.then(|| generate_credentials(node_count)).transpose()?;
+    let generated_directory = credentials.as_ref().map(|directory| directory.path().to_owned());
     let settings = TestbedSettings {
         program,
         node_count,
@@ -109,9 +108,12 @@ pub fn run_on_testbed(
             let mut config = ClientConfig::new(endpoints);
             config.tls = tls;
             config.zone_round_trip = Duration::from_secs_f64(plan.workload.environment.zone_rtt_ms / 1000.0);
-            let proxies = proxies::start_proxies(&arguments.proxy, &settings, &testbed, &config)?;
-            let mut cluster = Cluster::new(config, Some(&testbed))?;
-            cluster.proxies = proxies;
+            let mut cluster = Cluster::new(config.clone(), Some(&testbed))?;
+            // The nodes of an earlier release create their cluster themselves, and stored images have one.
+            if let Err(error) = cluster.bootstrap_nodes(&testbed.get_nodes()[..plan.node_count]) {
+                eprintln!("no cluster was created: {error}");
+            }
+            cluster.proxies = proxies::start_proxies(&arguments.proxy, &settings, &testbed, &config)?;
             execute_plan(plan, &cluster, &mut report)
         }))
     })?;
@@ -122,20 +124,16 @@ pub fn run_on_testbed(
     finish_report(plan, report)
 }
 
-/// Returns a directory whose [`CREDENTIALS_DIRECTORY`] holds the output of `zonemeta admin init`.
-fn generate_credentials(program: &Path, node_count: usize) -> Result<TempDir> {
+/// Returns a directory with the files of `zonemeta admin init`.
+fn generate_credentials(node_count: usize) -> Result<TempDir> {
     let directory = tempfile::tempdir()?;
-    let hosts = ["a", "b", "c"].iter().cycle().zip(1..=node_count);
-    let output = std::process::Command::new(program)
-        .args(["admin", "init", "--output-dir"])
-        .arg(directory.path().join(CREDENTIALS_DIRECTORY))
-        .args(hosts.map(|(zone, node_id)| format!("{zone}=127.0.0.{node_id}")))
-        .output()?;
-    ensure!(
-        output.status.success(),
-        "zonemeta admin init failed: {}",
-        String::from_utf8_lossy(&output.stderr)
-    );
+    let hosts = ["a", "b", "c"].iter().cycle().zip(1..=node_count).map(|(&zone, node_id)| HostSpec {
+        host: format!("127.0.0.{node_id}"),
+        zone: zone.into(),
+        port: 7400,
+        http_port: 7401,
+    });
+    generate_cluster_with_id(&Vec::from_iter(hosts), directory.path(), cluster::CLUSTER_ID)?;
     Ok(directory)
 }
 

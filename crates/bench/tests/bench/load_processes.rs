@@ -25,18 +25,29 @@ fn start_nodes(directory: &Path) -> (Vec<NodeProcess>, String) {
     let members: String = (1..=3)
         .map(|id| format!("[[nodes]]\nid = {id}\nzone = \"z{id}\"\naddress = \"{subnet}.{id}:{port}\"\n"))
         .collect();
+    let program = &Path::new(env!("CARGO_BIN_EXE_zonemeta-bench")).with_file_name("zonemeta");
     let start_node = |id| {
         let path = directory.join(format!("node-{id}.toml"));
         let fields = format!(
             "id = {id}\nworker_count = 1\ndata_directory = \"data-{id}\"\nhttp_address = \"{subnet}.{id}:{http_port}\"\n"
         );
         std::fs::write(&path, fields + &members).unwrap();
-        let program = Path::new(env!("CARGO_BIN_EXE_zonemeta-bench")).with_file_name("zonemeta");
         NodeProcess(
             Command::new(program).args(["node", "--config"]).arg(path).stderr(Stdio::null()).spawn().unwrap(),
         )
     };
-    ((1..=3).map(start_node).collect(), format!("{subnet}.1:{port}"))
+    let (nodes, inventory) = ((1..=3).map(start_node).collect(), directory.join("inventory.toml"));
+    std::fs::write(&inventory, format!("cluster_id = \"1\"\nawaits_bootstrap = true\nepoch = 0\n{members}"))
+        .unwrap();
+    assert!(
+        Command::new(program)
+            .args(["admin", "bootstrap", "--inventory"])
+            .arg(inventory)
+            .status()
+            .unwrap()
+            .success()
+    );
+    (nodes, format!("{subnet}.1:{port}"))
 }
 
 fn run_load_processes(directory: &Path, endpoint: &str) {

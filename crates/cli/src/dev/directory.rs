@@ -8,9 +8,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use zonemeta_protocol::{Error, NodeId};
+use zonemeta_provisioning::INVENTORY_FILE_NAME;
 use zonemeta_server::NodeConfig;
 use zonemeta_storage::{FileSystem, OsFileSystem};
 
+use super::inventory::prepare_inventory;
 use super::shape::{ClusterShape, MAX_NODE_COUNT, PORTS_PER_NODE};
 
 const CLUSTER_FILE_NAME: &str = "cluster.json";
@@ -65,10 +67,25 @@ impl ClusterDirectory {
 
     /// Writes the configuration files. An absent argument takes its stored value, or else its default.
     pub fn prepare_nodes(&self, node_count: Option<u16>, base_port: Option<u16>) -> Result<Vec<LocalNode>> {
-        let configs = self.select_shape(node_count, base_port)?.build_configs();
+        let mut configs = self.select_shape(node_count, base_port)?.build_configs();
         // A busy port is detected before any file stores it, so that a retry may choose another.
         configs.iter().try_for_each(check_ports)?;
+        let has_data = configs.iter().any(|config| self.may_have_data(config));
+        let cluster_id =
+            prepare_inventory(&self.path.join(INVENTORY_FILE_NAME), &configs[0].nodes, has_data)?;
+        configs.iter_mut().for_each(|config| config.cluster_id = cluster_id);
         configs.iter().map(|config| self.prepare_node(config)).collect()
+    }
+
+    /// False only if the node has never been a member on its disk.
+    fn may_have_data(&self, initial_config: &NodeConfig) -> bool {
+        let directory = self.get_node_directory(initial_config.id);
+        let stored_config = NodeConfig::load(&directory.join("node.toml"));
+        let data_directory = directory.join(&stored_config.as_ref().unwrap_or(initial_config).data_directory);
+        match OsFileSystem.list_directory(&data_directory) {
+            Ok(names) => names.iter().any(|name| name.starts_with("disk-")),
+            Err(error) => error.kind() != io::ErrorKind::NotFound,
+        }
     }
 
     pub fn write_cluster_file(&self, nodes: &[LocalNode], pids: &[u32]) -> Result<()> {
@@ -167,8 +184,9 @@ fn update_config(path: &Path, initial_config: &NodeConfig) -> Result<()> {
     // `NodeConfig::load` would make the relative paths absolute.
     let parse_config = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
     let stored_config: NodeConfig = parse_config().with_context(|| format!("cannot load {path:?}"))?;
-    let NodeConfig { http_address, nodes, .. } = initial_config.clone();
-    let config = NodeConfig { http_address, nodes, ..stored_config.clone() };
+    let NodeConfig { cluster_id, http_address, nodes, .. } = initial_config.clone();
+    let cluster_id = cluster_id.or(stored_config.cluster_id);
+    let config = NodeConfig { cluster_id, http_address, nodes, ..stored_config.clone() };
     if config != stored_config {
         write_atomically(path, &config.to_toml()?)?;
     }

@@ -1,24 +1,29 @@
 //! `zonemeta dev`: a three-zone cluster of node processes on loopback.
 
 mod directory;
+mod inventory;
 mod processes;
 mod readiness;
 mod shape;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tokio::signal::unix::{SignalKind, signal};
 use zonemeta_client::{Client, ClientConfig};
-use zonemeta_provisioning::INVENTORY_FILE_NAME;
+use zonemeta_provisioning::{INVENTORY_FILE_NAME, Inventory};
 
 use self::directory::{ClusterDirectory, LocalNode};
 use self::processes::NodeProcesses;
 pub use self::shape::{DEFAULT_PORT, get_default_endpoints};
+use crate::bootstrap::bootstrap_cluster;
 use crate::inventory::update_inventory;
 use crate::output::{format_table_with_header, print_line, print_notice, quote_shell_word};
 
 pub const DEFAULT_DIRECTORY: &str = "zonemeta-data";
+/// Hundreds of nodes may start on a few cores.
+const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub struct DevArguments {
@@ -59,9 +64,8 @@ async fn supervise_nodes(
 ) -> Result<()> {
     print_notice(format_args!("Starting {} nodes in {}", nodes.len(), directory.get_path().display()));
     let pids = nodes.iter().map(|node| processes.start_node(node)).collect::<Result<Vec<u32>>>()?;
-    let client = Client::new(ClientConfig::new(nodes.iter().map(|node| node.address.clone()).collect()))?;
     tokio::select! {
-        result = readiness::wait_until_ready(&client, nodes) => result?,
+        result = form_cluster(directory, nodes) => result?,
         (node, status) = processes.wait_for_exit() => bail!(
             "node {} exited during startup ({status}); {:?} ends with:\n{}",
             node.id,
@@ -69,8 +73,6 @@ async fn supervise_nodes(
             node.read_log_tail()
         ),
     }
-    update_inventory(&client, &directory.get_path().join(INVENTORY_FILE_NAME)).await?;
-    drop(client);
     directory.write_cluster_file(nodes, &pids)?;
     // A closed standard output is no reason to stop a running cluster.
     let _ = print_line(format_instructions(nodes, &pids));
@@ -83,6 +85,29 @@ async fn supervise_nodes(
             node.command.iter().map(|word| quote_shell_word(word)).collect::<Vec<_>>().join(" ")
         ));
     }
+}
+
+/// Bootstraps a new cluster, and waits until it accepts writes.
+async fn form_cluster(directory: &ClusterDirectory, nodes: &[LocalNode]) -> Result<()> {
+    let path = directory.get_path().join(INVENTORY_FILE_NAME);
+    let inventory = path.try_exists()?.then(|| Inventory::load(&path)).transpose()?;
+    let mut config = ClientConfig::new(nodes.iter().map(|node| node.address.clone()).collect());
+    if let Some(inventory) = &inventory {
+        config = config.with_cluster_id(inventory.cluster_id);
+        if inventory.awaits_bootstrap {
+            bootstrap_cluster(&path, None, BOOTSTRAP_TIMEOUT).await?;
+        }
+    }
+    let client = Client::new(config)?;
+    readiness::wait_until_ready(&client, nodes).await?;
+    if inventory.is_none()
+        && let Err(error) = update_inventory(&client, &path).await
+    {
+        print_notice(format_args!(
+            "Cannot create {path:?} ({error:#}). Run `zonemeta admin update-inventory`."
+        ));
+    }
+    Ok(())
 }
 
 fn format_instructions(nodes: &[LocalNode], pids: &[u32]) -> String {

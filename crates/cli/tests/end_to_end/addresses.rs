@@ -14,6 +14,7 @@ use crate::cluster::DevCluster;
 use crate::faults::BucketModel;
 use crate::http::HttpClient;
 use crate::process::*;
+use crate::tls::run_bootstrap;
 
 /// Forms a cluster whose nodes are all named `db.test`, and writes to it.
 fn form_cluster_with_resolver(resolved_address: &str, delay_s: u32) {
@@ -36,9 +37,7 @@ fn form_cluster_with_resolver(resolved_address: &str, delay_s: u32) {
         fs::write(&path, format!("worker_count = 1\n{}", fs::read_to_string(&path).unwrap())).unwrap();
         ChildGuard(build_program().args(["node", "--config"]).arg(path).spawn().unwrap())
     });
-    wait_until(|| {
-        std::net::TcpStream::connect((resolved_address, ports.base_port)).map_err(|error| error.to_string())
-    });
+    run_bootstrap(build_program(), &output_directory).expect_success();
     let mut command = build_program();
     command.args([
         "--endpoint",
@@ -77,6 +76,7 @@ fn form_cluster_from_ipv4_and_ipv6_addresses() {
         fs::write(&path, format!("worker_count = 1\n{}", fs::read_to_string(&path).unwrap())).unwrap();
         ChildGuard(build_command(PROGRAM).args(["node", "--config"]).arg(path).spawn().unwrap())
     });
+    run_bootstrap(build_command(PROGRAM), &output_directory).expect_success();
     let run_cli = |arguments: &[&str]| {
         let mut command = build_command(PROGRAM);
         command.args(["--endpoint", &addresses[0], "--timeout", "10s", "--credentials"]);

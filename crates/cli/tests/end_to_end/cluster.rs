@@ -10,6 +10,8 @@ use rustix::process::Signal;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use zonemeta_protocol::ClusterId;
+use zonemeta_provisioning::Inventory;
 
 use crate::http::HttpClient;
 use crate::process::*;
@@ -70,6 +72,10 @@ impl DevCluster {
 
     pub fn get_directory(&self) -> &Path {
         self.directory.path()
+    }
+
+    pub fn read_cluster_id(&self) -> ClusterId {
+        Inventory::load(&self.get_directory().join("inventory.toml")).unwrap().cluster_id
     }
 
     pub fn build_dev_command(&self, arguments: &[&str]) -> Command {

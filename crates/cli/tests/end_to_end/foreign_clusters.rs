@@ -6,6 +6,7 @@ use serde_json::json;
 use tokio::net::{TcpListener, TcpStream};
 use zonemeta_client::{Client, ClientConfig};
 use zonemeta_protocol::{NodeId, NodeInfo};
+use zonemeta_provisioning::Inventory;
 use zonemeta_server::NodeConfig;
 
 use crate::cluster::{DevCluster, get_shared_cluster};
@@ -53,8 +54,9 @@ fn keep_unused_threads_of_proxy_from_cluster_that_takes_over_its_endpoints() {
         cluster.kill_node(index);
         fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
     }
-    (0..3).for_each(|index| cluster.restart_node(index));
-    cluster.wait_until_replicated();
+    cluster.stop_dev(rustix::process::Signal::TERM);
+    fs::remove_file(cluster.get_directory().join("inventory.toml")).unwrap();
+    cluster.start_dev(&[]);
     let foreign_bucket = cluster.connect_http(0).create_bucket();
     assert_ne!(get_bucket_status(&proxy.http_address, &foreign_bucket), 200);
     proxy.wait_for_health(503);
@@ -79,7 +81,7 @@ async fn refuse_failover_to_proxy_of_other_cluster() {
     let (cluster, foreign) = (DevCluster::start(3), get_shared_cluster());
     let (proxy, foreign_proxy) = (Proxy::start(&cluster), Proxy::start(&foreign));
     let config = ClientConfig::new(vec![proxy.address.clone(), foreign_proxy.address.clone()]);
-    let client = Client::new(config).unwrap();
+    let client = Client::new(config.with_cluster_id(cluster.read_cluster_id())).unwrap();
     let foreign_pid = foreign_proxy.process.0.id();
     send_signal(foreign_pid, rustix::process::Signal::STOP);
     client.with_timeout(TIMEOUT).list_buckets().await.unwrap();
@@ -137,7 +139,6 @@ fn start_no_second_cluster_after_all_initial_nodes_are_wiped() {
     for index in 0..3 {
         fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
     }
-    // No bootstrap is possible yet, so the heartbeat may take any time.
     (0..2).for_each(|index| cluster.restart_node(index));
     wait_until(|| {
         let logs = [0, 1].map(|index| cluster.read_node_log(index)).concat();
@@ -145,6 +146,15 @@ fn start_no_second_cluster_after_all_initial_nodes_are_wiped() {
     });
     cluster.restart_node(2);
     assert_eq!(get_bucket_status(&cluster.nodes[2].http_address, "absent"), 503);
+
+    // A copy of the inventory from before the bootstrap.
+    let nodes = NodeConfig::load(&cluster.get_directory().join("node-1/node.toml")).unwrap().nodes;
+    let path = cluster.get_directory().join("outdated.toml");
+    Inventory { cluster_id: cluster.read_cluster_id(), ..Inventory::generate(&nodes).unwrap() }
+        .create_file(&path)
+        .unwrap();
+    let output = cluster.run_cli(&["admin", "bootstrap", "--inventory", path.to_str().unwrap()]);
+    output.expect_failure(2, "node 4 belongs to cluster");
 }
 
 #[test]
@@ -180,6 +190,7 @@ fn start_proxy_when_half_of_endpoints_are_decommissioned() {
     cluster.run_admin("decommission 4").expect_success();
     let mut command = build_command(PROGRAM);
     command.args(["--endpoint", &format!("{},{removed_address}", cluster.nodes[0].address)]);
+    command.args(["--cluster-id", &cluster.read_cluster_id().to_string()]);
     wait_until(|| {
         let output = cluster.run_cli(&["status", "--json", "--endpoint", &cluster.nodes[0].address]);
         let is_removed = output.exit_code == Some(0) && !output.stdout.contains(&removed_address);
@@ -236,11 +247,24 @@ async fn use_only_reachable_endpoint_of_two_or_behind_address_translation() {
             tokio::spawn(async move { tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await });
         }
     });
+    let cluster_id = cluster.read_cluster_id();
     for endpoints in endpoint_lists {
-        let client = Client::new(ClientConfig::new(endpoints.clone())).unwrap().with_timeout(TIMEOUT);
+        let client = Client::new(ClientConfig::new(endpoints.clone()).with_cluster_id(cluster_id))
+            .unwrap()
+            .with_timeout(TIMEOUT);
         client.get_bucket(&bucket).await.unwrap();
-        let arguments = ["bucket", "list", "--endpoint", &endpoints.join(",")];
+        let arguments =
+            ["bucket", "list", "--endpoint", &endpoints.join(","), "--cluster-id", &cluster_id.to_string()];
         let output = run_command(build_command(PROGRAM).args(arguments));
         assert!(output.stdout.contains(&bucket), "{output:?}");
     }
+}
+
+#[tokio::test]
+async fn use_no_other_cluster_from_client_whose_own_proxies_are_down() {
+    let (foreign, ports) = (get_shared_cluster(), PortRange::reserve());
+    let (bucket, proxy) = (foreign.connect_http(0).create_bucket(), Proxy::start(&foreign));
+    let endpoints = vec![format!("127.0.0.1:{}", ports.base_port), proxy.address.clone()];
+    let client = Client::new(ClientConfig::new(endpoints)).unwrap();
+    assert!(client.get_bucket(&bucket).await.is_err(), "the client uses the other cluster");
 }

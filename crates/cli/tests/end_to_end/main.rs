@@ -2,6 +2,7 @@
 
 mod addresses;
 mod backup;
+mod bootstrap;
 mod cluster;
 mod command_line;
 mod compatibility;
@@ -17,7 +18,6 @@ mod http_backlog;
 mod http_buckets;
 mod http_limits;
 mod http_objects;
-mod known_issues;
 mod membership;
 mod memory_limit;
 mod monitoring;

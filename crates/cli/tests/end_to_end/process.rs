@@ -34,7 +34,8 @@ pub fn build_command(program: impl AsRef<OsStr>) -> Command {
     command
         .env_remove("ZONEMETA_ENDPOINT")
         .env_remove("ZONEMETA_CREDENTIALS")
-        .env_remove("ZONEMETA_INVENTORY");
+        .env_remove("ZONEMETA_INVENTORY")
+        .env_remove("ZONEMETA_CLUSTER_ID");
     command
 }
 

@@ -15,7 +15,7 @@ use crate::cluster::{DevCluster, get_shared_cluster};
 use crate::faults::BucketModel;
 use crate::http::{HttpClient, get_string};
 use crate::process::*;
-use crate::tls::{CURL_CREDENTIALS, generate_cluster};
+use crate::tls::{CURL_CREDENTIALS, generate_cluster, run_bootstrap};
 
 pub struct Proxy {
     pub process: ChildGuard,
@@ -124,7 +124,8 @@ async fn apply_each_write_once_while_proxies_hang_and_die() {
 async fn connect_through_paused_proxy(cluster: &DevCluster) -> ([Proxy; 2], Client) {
     let proxies = [(); 2].map(|()| Proxy::start(cluster));
     let config = ClientConfig::new(proxies.iter().map(|proxy| proxy.address.clone()).collect());
-    let client = Client::new(config).unwrap().with_timeout(TIMEOUT);
+    let client =
+        Client::new(config.with_cluster_id(cluster.read_cluster_id())).unwrap().with_timeout(TIMEOUT);
     let [first_pid, second_pid] = proxies.each_ref().map(|proxy| proxy.process.0.id());
     send_signal(second_pid, Signal::STOP);
     client.list_buckets().await.unwrap();
@@ -218,6 +219,7 @@ fn give_caller_the_lower_of_its_own_role_and_that_of_proxy() {
         )
     };
     let _nodes: Vec<_> = generate_cluster(directory.path(), &ports).into_iter().map(start_node).collect();
+    run_bootstrap(build_command(PROGRAM), directory.path()).expect_success();
     let node_address = format!("127.0.0.1:{}", ports.base_port);
     let build_cli = |endpoint: &str, credentials: &str, line: &str| {
         let mut command = build_command(PROGRAM);

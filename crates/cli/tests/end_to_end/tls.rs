@@ -1,6 +1,7 @@
 //! A cluster that `zonemeta admin init` generated, and the roles of its client certificates.
 
 use std::path::Path;
+use std::process::Command;
 
 use zonemeta_client::{ClientTls, TlsFiles};
 
@@ -20,6 +21,11 @@ pub fn generate_cluster(directory: &Path, ports: &PortRange) -> Vec<String> {
     get_array(&run_command(&mut command).expect_json()["node_configs"]).iter().map(get_string).collect()
 }
 
+/// `command` runs the program, and `directory` is an output directory of `admin init`.
+pub fn run_bootstrap(mut command: Command, directory: &Path) -> CommandOutput {
+    run_command(command.args(["admin", "bootstrap", "--credentials"]).arg(directory.join("administrator")))
+}
+
 #[test]
 fn enforce_roles_of_generated_credentials() {
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
@@ -29,6 +35,7 @@ fn enforce_roles_of_generated_credentials() {
     };
     let _nodes: Vec<ChildGuard> =
         generate_cluster(&directory.path().join("own"), &ports).into_iter().map(start_node).collect();
+    run_bootstrap(build_command(PROGRAM), &directory.path().join("own")).expect_success();
     generate_cluster(&directory.path().join("foreign"), &ports);
     let run_cli = |credentials: &str, line: &str| {
         let mut command = build_command(PROGRAM);

@@ -17,17 +17,31 @@ fn assert_single_cluster(cluster: &mut Cluster) -> ClusterId {
     ids[0].unwrap()
 }
 
-#[test]
-fn rule_15_bootstraps_only_with_consent_of_every_node() {
-    let cluster_ids = NODE_IDS.map(|absent_node| {
-        let mut cluster = Cluster::new(absent_node.0.into(), |_| ());
-        cluster.network.isolate_node(absent_node);
-        cluster.assert_throughout(3 * SECOND, "no node has a cluster", |cluster| {
-            NODE_IDS.iter().all(|&node_id| find_cluster_id(cluster, node_id).is_none())
-        });
-        assert_single_cluster(&mut cluster)
+fn assert_no_cluster(cluster: &mut Cluster) {
+    cluster.assert_throughout(3 * SECOND, "no node has a cluster", |cluster| {
+        NODE_IDS.iter().all(|&node_id| find_cluster_id(cluster, node_id).is_none())
     });
-    assert_ne!(cluster_ids[0], cluster_ids[1]);
+}
+
+/// Like a second `admin init`, after the first cluster was lost.
+fn configure_new_cluster(cluster: &mut Cluster) {
+    cluster.bootstrap.cluster_id.0 += 1;
+    cluster.bootstrap.disk_ids.clear();
+    for node_id in NODE_IDS {
+        cluster[node_id].settings.cluster_id = Some(cluster.bootstrap.cluster_id);
+        cluster[node_id].cycle_power();
+    }
+}
+
+#[test]
+fn rule_15_bootstraps_only_with_the_disk_of_every_node() {
+    for absent_node in NODE_IDS {
+        let mut cluster = Cluster::new(absent_node.0.into(), |_| ());
+        cluster[absent_node].power_off();
+        assert_no_cluster(&mut cluster);
+        cluster[absent_node].power_on();
+        assert_eq!(assert_single_cluster(&mut cluster), cluster.bootstrap.cluster_id);
+    }
 }
 
 #[test]
@@ -35,7 +49,6 @@ fn rule_15_starts_no_second_cluster_after_two_nodes_are_wiped() {
     let (mut cluster, _) = Cluster::start();
     let [_, second, survivor] = NODE_IDS;
     let cluster_id = find_cluster_id(&cluster, survivor);
-    // The survivor receives the proposals.
     let responses = cluster.network.hold_packets(|header| header.kind == Kind::Response);
     [COORDINATOR, second].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
     cluster.assert_throughout(3 * SECOND, "the coordinator waits", |c| {
@@ -47,12 +60,25 @@ fn rule_15_starts_no_second_cluster_after_two_nodes_are_wiped() {
 }
 
 #[test]
+fn rule_15_creates_no_second_cluster_on_wiped_coordinator() {
+    let mut cluster = Cluster::new(0, |_| ());
+    let delayed_responses = cluster.network.hold_packets(|header| header.kind == Kind::Response);
+    cluster.run_for(500 * MILLISECOND);
+    let first_id = find_cluster_id(&cluster, COORDINATOR).unwrap();
+    cluster[COORDINATOR].wipe_disk();
+    assert_no_cluster(&mut cluster);
+    cluster.network.release_packets(delayed_responses);
+    assert_eq!(assert_single_cluster(&mut cluster), first_id);
+}
+
+#[test]
 fn rule_15_ignores_delayed_response_from_wiped_coordinator() {
     let mut cluster = Cluster::new(0, |_| ());
     let delayed_responses = cluster.network.hold_packets(|header| header.kind == Kind::Response);
     cluster.run_for(500 * MILLISECOND);
     let first_id = find_cluster_id(&cluster, COORDINATOR).unwrap();
     cluster[COORDINATOR].wipe_disk();
+    configure_new_cluster(&mut cluster);
     cluster.run_for(500 * MILLISECOND);
     cluster.network.release_packets(delayed_responses);
     assert_ne!(assert_single_cluster(&mut cluster), first_id);
@@ -72,12 +98,17 @@ fn rule_15_adopts_cluster_that_one_node_joined_before_coordinator_was_wiped() {
 
 #[test]
 fn bootstrap_once_when_node_is_wiped_at_each_step() {
-    // The proposal takes the first steps. The others learn of the cluster after one join interval.
+    // The bootstrap takes the first steps. The others learn of the cluster after one join interval.
     for step_count in (1..8).chain(101..108) {
         for node_id in [COORDINATOR, NODE_IDS[2]] {
             let mut cluster = Cluster::new(0, |_| ());
             cluster.run_for(step_count * STEP);
             cluster[node_id].wipe_disk();
+            cluster.run_for(SECOND);
+            // The cluster's only disk is lost.
+            if node_id == COORDINATOR && NODE_IDS.iter().all(|&id| find_cluster_id(&cluster, id).is_none()) {
+                configure_new_cluster(&mut cluster);
+            }
             assert_single_cluster(&mut cluster);
         }
     }
@@ -144,16 +175,20 @@ fn stop_running_node_that_is_registered_in_another_zone() {
 }
 
 #[test]
-#[should_panic(expected = "the initial nodes have started a second cluster")]
-fn known_issue_start_second_cluster_while_added_node_is_down() {
+fn start_no_second_cluster_while_added_node_is_down() {
     let (mut cluster, _) = Cluster::start();
     let added = cluster.add_node(COORDINATOR);
     cluster[added].power_off();
     NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
-    cluster.run_for(SECOND);
-    assert_eq!(
-        find_cluster_id(&cluster, COORDINATOR),
-        None,
-        "the initial nodes have started a second cluster"
-    );
+    assert_no_cluster(&mut cluster);
+}
+
+#[test]
+fn join_no_other_cluster_than_the_configured_one() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster[third].settings.cluster_id = Some(ClusterId(cluster.bootstrap.cluster_id.0 + 1));
+    cluster[third].wipe_disk();
+    cluster.assert_throughout(3 * SECOND, "the node waits", |cluster| {
+        !cluster[third].is_stopped() && find_cluster_id(cluster, third).is_none()
+    });
 }

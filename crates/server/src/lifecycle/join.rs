@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use zonemeta_node::{Input, JOIN_INTERVAL, Joiner, WorkerAssignment};
-use zonemeta_protocol::{MonotonicTime, Rejection, RequestBody, Response};
+use zonemeta_protocol::{MonotonicTime, Rejection, Reply, RequestBody, Response};
 use zonemeta_transport::read_monotonic_clock;
 
 use crate::host::{Host, ProcessState};
@@ -19,7 +19,9 @@ pub(crate) fn join_cluster(
     process: &Arc<ProcessState>,
     sockets: &NodeSockets,
 ) -> anyhow::Result<()> {
-    tracing::info!("the disk is empty; waiting for the other nodes to form a cluster or admit this node");
+    tracing::info!(
+        "the disk is empty; waiting for a member to admit this node, or for `zonemeta admin bootstrap`"
+    );
     let host = Arc::new(Host::new(process.clone(), None, Arc::new(WorkerAssignment::new(1)))?);
     let handshakes = start_handshake_thread()?;
     handshakes.spawn(accept_connections(host.clone(), sockets.listener.try_clone()?));
@@ -52,17 +54,18 @@ fn exchange_frames(
         }
         for input in inputs.drain(..) {
             match input {
-                Input::Peer { from, frame } if !joiner.is_joined() => {
-                    frames.extend(joiner.handle_frame(from, frame)?)
-                }
+                Input::Peer { from, frame } => joiner.handle_frame(from, frame)?,
                 Input::Request { connection, request, .. } => {
-                    let rejection = match request.body {
-                        RequestBody::Shard(..) | RequestBody::Relay(..) => {
-                            Rejection::NotLeader { leader: None }
+                    let result = match &request.body {
+                        RequestBody::Bootstrap(request) => {
+                            joiner.handle_bootstrap(request)?.map(Reply::EmptyDisk)
                         }
-                        _ => OVERLOADED,
+                        RequestBody::Shard(..) | RequestBody::Relay(..) => {
+                            Err(Rejection::NotLeader { leader: None })
+                        }
+                        _ => Err(OVERLOADED),
                     };
-                    event_loop.clients.send_response(connection, &Response::new(request.id, Err(rejection)));
+                    event_loop.clients.send_response(connection, &Response::new(request.id, result));
                 }
                 _ => {}
             }

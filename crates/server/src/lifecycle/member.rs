@@ -48,6 +48,7 @@ pub(crate) fn run_member(
     let worker_count = workers.len();
     let map = process.map.get_or_init(|| map);
     let cluster_id = *process.cluster_id.get_or_init(|| map.get_map().cluster_id);
+    process.tls.as_ref().map(|tls| tls.bind_cluster(cluster_id)).transpose()?;
     tracing::info!(%cluster_id, worker_count, "serving as a member of the cluster");
     let host = Arc::new(Host::new(process.clone(), Some(cluster_id), assignment)?);
     let terminator = Arc::new(Terminator::new(disk));

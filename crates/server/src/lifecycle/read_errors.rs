@@ -51,8 +51,9 @@ async fn check_peers(
     let peers = process.config.nodes.iter().filter(|node| node.id != process.config.id);
     let endpoints = peers.map(|node| node.address.clone()).collect();
     // Another cluster at these addresses cannot rebuild this node.
-    let cluster_id =
-        Disk::read_cluster_id(&OsFileSystem, &process.config.data_directory).map(|id| Arc::new(id.into()));
+    let cluster_id = Disk::read_cluster_id(&OsFileSystem, &process.config.data_directory)
+        .or(process.get_configured_cluster_id())
+        .map(|id| Arc::new(id.into()));
     let client =
         Client::new(ClientConfig { tls: process.tls.clone(), cluster_id, ..ClientConfig::new(endpoints) })?;
     let status = client.get_status().await.ok();

@@ -76,11 +76,16 @@ fn load_credentials(config: &NodeConfig) -> anyhow::Result<(Option<TlsContext>, 
         "tls.certificate {:?} is for {identity}; expected {expected}",
         files.certificate
     );
+    if let Some(cluster_id) = config.cluster_id {
+        tls.bind_cluster(cluster_id)
+            .with_context(|| format!("invalid tls.certificate {:?}", files.certificate))?;
+    }
     Ok((Some(tls), HeartbeatCodec::load(&files.heartbeat_key)?))
 }
 
 fn open_and_serve(process: Arc<ProcessState>, sockets: NodeSockets, client: Client) -> anyhow::Result<()> {
     let mut settings = build_node_settings(&process.config);
+    settings.cluster_id = process.get_configured_cluster_id();
     if let Some(configured_count) = process.config.worker_count.filter(|&count| count > settings.worker_count)
     {
         tracing::warn!(
@@ -89,6 +94,13 @@ fn open_and_serve(process: Arc<ProcessState>, sockets: NodeSockets, client: Clie
         );
     }
     let directory = &process.config.data_directory;
+    if let Some((stored, expected)) = Disk::read_cluster_id(&OsFileSystem, directory).zip(settings.cluster_id)
+    {
+        ensure!(
+            stored == expected,
+            "data_directory {directory:?} belongs to cluster {stored}; expected cluster {expected} of cluster_id or tls.certificate"
+        );
+    }
     limit_disk_use(&mut settings, OsFileSystem.get_space(directory)?.total_bytes);
     let fs = Arc::new(ReserveFileSystem::new(directory));
     let hash_seed = rand::random();

@@ -75,6 +75,7 @@ pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
     let http_listener = bind_address("--http-address", &http_address)?;
     tracing::info!(listen_address, http_address, thread_count, has_tls, "starting a proxy");
 
+    client.cluster_id = client.resolve_cluster_id();
     let cluster_id = client.cluster_id.get_or_insert_default().clone();
     let proxy = Arc::new(Proxy::start_threads(client.clone(), cluster_id, thread_count)?);
     let draining_proxy = proxy.clone();
@@ -137,6 +138,7 @@ impl Proxy {
             && let Some(cluster_id) = identification::identify_cluster(config, &self.log_limiter).await?
         {
             tracing::info!(%cluster_id, "serving the cluster of the endpoints");
+            config.tls.as_ref().map(|tls| tls.bind_cluster(cluster_id)).transpose()?;
             self.cluster_id.get_or_init(|| cluster_id);
         }
         self.ping_cluster(ping_client).await;

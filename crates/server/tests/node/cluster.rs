@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
-use zonemeta_client::{Client, ClientConfig, Options};
+use zonemeta_client::{Bootstrap, Client, ClientConfig, Options};
 use zonemeta_protocol::{Condition, ObjectContent, PutObject};
 use zonemeta_provisioning::{HostSpec, generate_cluster};
 use zonemeta_server::NodeConfig;
@@ -83,11 +83,19 @@ impl TestCluster {
     pub async fn start(has_tls: bool) -> TestCluster {
         let mut cluster = TestCluster::generate(has_tls);
         (0..3).for_each(|node_index| cluster.start_node(node_index));
+        cluster.bootstrap_nodes().await;
         for node_index in 0..3 {
             cluster.wait_until_ready(node_index).await;
         }
         cluster.create_client().create_bucket(BUCKET, None).await.unwrap();
         cluster
+    }
+
+    pub async fn bootstrap_nodes(&self) {
+        let (NodeConfig { cluster_id, nodes, .. }, tls) =
+            (&self.configs[0], self.load_credentials("administrator"));
+        let bootstrap = Bootstrap::new(cluster_id.unwrap(), nodes.clone(), tls, TEST_TIMEOUT);
+        bootstrap.create_cluster(bootstrap.fetch_empty_disks().await.unwrap().unwrap()).await.unwrap();
     }
 
     pub fn start_node(&mut self, node_index: usize) {

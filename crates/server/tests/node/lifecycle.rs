@@ -24,6 +24,19 @@ async fn reject_requests_and_report_not_ready_before_joining() {
 }
 
 #[tokio::test]
+async fn refuse_the_data_of_another_cluster() {
+    let mut cluster = TestCluster::start(false).await;
+    cluster.kill_node(0);
+    cluster.configs[0].cluster_id.as_mut().unwrap().0 ^= 1;
+    cluster.start_node(0);
+    wait_until("the node exits", async || {
+        cluster.processes[0].as_mut().unwrap().try_wait().unwrap().is_some()
+    })
+    .await;
+    assert!(cluster.read_log(0).contains("belongs to cluster"));
+}
+
+#[tokio::test]
 async fn exit_cleanly_on_a_signal_and_reopen_the_data() {
     let mut cluster = TestCluster::start(false).await;
     let written =

@@ -87,7 +87,9 @@ fn copy_credentials(source: &Path, destination: &Path) {
 
 #[tokio::test]
 async fn reload_the_authority_and_certificates_in_nodes_and_clients() {
-    let (mut cluster, successor) = (TestCluster::start(true).await, TestCluster::generate(true));
+    let (mut cluster, mut successor) = (TestCluster::start(true).await, TestCluster::generate(true));
+    successor.directory = tempfile::tempdir().unwrap();
+    zonemeta_provisioning::replace_authority(cluster.directory.path(), successor.directory.path()).unwrap();
     let (root, successor_root) = (cluster.directory.path().to_owned(), successor.directory.path());
     copy_directory(&root.join("read-only"), &root.join("superseded"));
     let mut established = cluster.connect_as(0, "read-only").await;
@@ -149,6 +151,14 @@ async fn keep_credentials_when_replacement_has_another_identity_or_authority() {
         .await;
         cluster.connect_as(0, "read-only").await;
     }
+}
+
+#[tokio::test]
+async fn keep_credentials_when_replacement_is_for_another_cluster() {
+    let (cluster, foreign) = (TestCluster::start(true).await, TestCluster::generate(true));
+    copy_credentials(&foreign.get_node_directory(0), &cluster.get_node_directory(0));
+    wait_until("the node refuses the files", async || cluster.read_log(0).contains("is for cluster")).await;
+    cluster.connect_as(0, "read-only").await;
 }
 
 #[tokio::test]

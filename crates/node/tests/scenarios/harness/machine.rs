@@ -9,7 +9,9 @@ use bytes::Bytes;
 use zonemeta_node::{
     Effect, Input, JOIN_INTERVAL, Job, Joiner, Node, NodeSettings, Opened, PeerFrame, Worker, open_node,
 };
-use zonemeta_protocol::{DiskId, MonotonicTime, Now, ReplicaStatus, Response, SigningKey, codec};
+use zonemeta_protocol::{
+    BootstrapRequest, DiskId, MonotonicTime, Now, ReplicaStatus, Response, SigningKey, codec,
+};
 use zonemeta_storage::{Engine, IoScheduler, StorageError, StorageResult};
 
 use super::{Kind, Network, Packet, STEP, VirtualDisk};
@@ -188,7 +190,12 @@ impl Machine {
         }
     }
 
-    pub(super) fn run_step(&mut self, time: Duration, network: &mut Network) {
+    pub(super) fn run_step(
+        &mut self,
+        time: Duration,
+        network: &mut Network,
+        bootstrap: &mut BootstrapRequest,
+    ) {
         if self.conditions.is_paused {
             self.stopped_time += STEP * self.conditions.pause_stops_clocks.into();
             return;
@@ -197,7 +204,7 @@ impl Machine {
         let result = match self.process {
             Process::Stopped => Ok(()),
             Process::Starting => self.start_process(time),
-            Process::Joining { .. } => self.run_joiner(time, packets, network),
+            Process::Joining { .. } => self.run_joiner(time, packets, network, bootstrap),
             Process::Member(_) => self.run_member(time, packets, network),
         };
         match (result, self.get_node()) {
@@ -244,17 +251,17 @@ impl Machine {
         time: Duration,
         packets: Vec<Packet>,
         network: &mut Network,
+        bootstrap: &mut BootstrapRequest,
     ) -> StorageResult<()> {
         let Process::Joining { joiner, tick_at } = &mut self.process else { unreachable!() };
+        joiner.advance_bootstrap(bootstrap)?;
         let mut frames = Vec::new();
         if time >= *tick_at {
             *tick_at = time + JOIN_INTERVAL;
             frames = joiner.handle_tick();
         }
         for packet in packets.iter().filter(|packet| packet.header.kind != Kind::NodeHeartbeat) {
-            frames.extend(
-                joiner.handle_frame(packet.header.from, codec::decode_message(&packet.bytes).unwrap())?,
-            );
+            joiner.handle_frame(packet.header.from, codec::decode_message(&packet.bytes).unwrap())?;
         }
         frames.iter().for_each(|(to, frame)| network.send_frame(time, self.settings.node_id, *to, frame));
         if joiner.is_joined() {

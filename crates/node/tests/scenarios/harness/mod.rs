@@ -18,7 +18,8 @@ use std::time::Duration;
 
 use zonemeta_node::{NodeSettings, WorkerStatistics};
 use zonemeta_protocol::{
-    ClusterMap, MapDelta, NodeId, NodeInfo, Position, Rejection, ReplicaStatus, Reply, ShardId,
+    BootstrapRequest, ClusterId, ClusterMap, MapDelta, NodeId, NodeInfo, Position, Rejection, ReplicaStatus,
+    Reply, ShardId,
 };
 
 pub use self::disk::VirtualDisk;
@@ -43,6 +44,8 @@ pub struct Cluster {
     pub is_waiving_nodes: bool,
     /// Whether nothing confirms to a rebuilding node that its map is current.
     pub is_controller_silent: bool,
+    /// An operator repeats it for ever, with the first disk that each node has reported.
+    pub bootstrap: BootstrapRequest,
     machines: Vec<Machine>,
     map: Option<Arc<ClusterMap>>,
     /// Every change to the initial map.
@@ -92,6 +95,7 @@ impl Cluster {
             network: Network::default(),
             is_waiving_nodes: false,
             is_controller_silent: false,
+            bootstrap: BootstrapRequest::new(ClusterId(seed + 1), &nodes),
             machines: machines.into(),
             map: None,
             map_delta: MapDelta::default(),
@@ -134,7 +138,7 @@ impl Cluster {
             self[packet.header.to].inbox.push(packet);
         }
         for machine in &mut self.machines {
-            machine.run_step(self.time, &mut self.network);
+            machine.run_step(self.time, &mut self.network, &mut self.bootstrap);
             topology::update_map(machine, &self.map_delta, self.is_controller_silent);
             if !self.is_controller_silent {
                 topology::reconcile_shards(machine, self.time);
