@@ -31,6 +31,7 @@ refuses more imports. A directory of 0.2.0 whose version file is corrupt at that
 
 ## Tests
 
-`migrate_only_version_5_after_a_crash_at_any_operation` interrupts six kinds of directory at each file operation. The fixtures of all releases now also
+`migrate_only_version_5_after_a_crash_at_any_operation` interrupts six kinds of directory at each file operation. It found a bug that the code had inherited:
+a passing read error of `start-nonces` counted as a downgrade, and erased the rows of missed splits. The fixtures of all releases now also
 pass `admin upgrade`. Tests whose only subject was a rule of version 5, or a program of 0.2.0, were deleted with that code. Those that state a promise, such as
 "no put is acknowledged during a lost deletion", now run on a migrated cluster, and include the case that used to be an expected failure.

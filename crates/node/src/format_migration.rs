@@ -73,7 +73,7 @@ pub(crate) fn handle_past_downgrade(
     if !disk.has_marker(START_NONCES_FILE_NAME)? {
         return Ok(());
     }
-    let nonces: Vec<u64> = disk.read_file(START_NONCES_FILE_NAME).unwrap_or_default();
+    let nonces: Vec<u64> = ignore_absence(disk.read_file(START_NONCES_FILE_NAME))?.unwrap_or_default();
     if disk.get_incarnation().is_some_and(|latest| !nonces.contains(&latest.nonce)) {
         discard_old_rows()?;
     }

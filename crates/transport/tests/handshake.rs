@@ -62,10 +62,12 @@ async fn report_another_wire_version_whatever_fields_follow() {
 #[tokio::test]
 async fn connect_to_newer_build_while_version_ranges_overlap() {
     let (node, client, next) = (build_hello(None), Hello::new(None, None), WIRE_VERSION + 1);
+    let member = build_hello(Some(1));
     for (local, min_wire_version, cluster_version, is_compatible) in [
         (&node, WIRE_VERSION, WIRE_VERSION, true),
         (&node, WIRE_VERSION, next, false),
-        (&node, 5, 5, false),
+        (&member, 5, 6, true),
+        (&member, 5, 5, false),
         (&client, WIRE_VERSION, next, true),
         (&client, next, next, false),
     ] {

@@ -142,24 +142,6 @@ fn fence_no_shard_of_a_bucket_with_an_object_or_an_unavailable_shard() {
     }
 }
 
-#[test]
-fn begin_an_attempt_when_the_nodes_do_not_support_probes() {
-    let mut harness = submit_deletion(build_attempt_entry(0, None));
-    for shard in build_map().shards {
-        let shard_end = shard.range.end;
-        harness.answer_next(
-            1,
-            Ok(Reply::BucketState {
-                attempt: 0,
-                state: Open,
-                is_empty: false,
-                version_counter: 0,
-                shard_end,
-            }),
-        );
-    }
-    harness.answer_begin(0, build_attempt_entry(1, Some(Fencing)));
-}
 
 #[test]
 fn abort_an_attempt_at_the_first_shard_with_an_object() {
