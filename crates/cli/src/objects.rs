@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use zonemeta_http::SuccessBody;
 use zonemeta_protocol::{
-    Condition, ConditionFields, DeleteObject, Error, HexBytes, Location, ObjectContent, Outcome, Output,
-    PutObject, Record, Relocation, RequestId, WriteTarget, Written,
+    Condition, ConditionFields, DeleteObject, Error, HexBytes, Location, MetadataUpdate, ObjectContent,
+    Outcome, Output, PutObject, Record, Relocation, RequestId, Revised, WriteTarget, Written,
 };
 
 use crate::output::{escape_value, format_table, print_json, print_line};
@@ -22,6 +22,8 @@ pub enum ObjectCommand {
     Delete(DeleteArguments),
     /// Replace the locations of a record, and keep its version
     Relocate(RelocateArguments),
+    /// Set and remove metadata entries of a record, and keep its version and locations
+    UpdateMetadata(UpdateMetadataArguments),
     /// Look up whether a write committed, and abort it if it has not
     Outcome(OutcomeArguments),
     /// Print the ID of the shard that holds a key
@@ -34,6 +36,7 @@ pub async fn run_object_command(session: &Session, command: ObjectCommand) -> Re
         ObjectCommand::Get(arguments) => get_object(session, arguments).await,
         ObjectCommand::Delete(arguments) => delete_object(session, arguments).await,
         ObjectCommand::Relocate(arguments) => relocate_object(session, arguments).await,
+        ObjectCommand::UpdateMetadata(arguments) => update_metadata(session, arguments).await,
         ObjectCommand::Outcome(arguments) => get_outcome(session, arguments).await,
         ObjectCommand::Locate(name) => locate_key(session, name).await,
     }
@@ -106,15 +109,19 @@ pub struct MetadataArguments {
 
 impl MetadataArguments {
     pub fn into_map(self) -> Result<BTreeMap<String, String>, Error> {
-        let mut metadata = BTreeMap::new();
-        for (name, value) in self.metadata {
-            if metadata.contains_key(&name) {
-                return Err(Error::invalid_argument(format!("--metadata repeats the name {name:?}")));
-            }
-            metadata.insert(name, value);
-        }
-        Ok(metadata)
+        collect_entries("--metadata", self.metadata)
     }
+}
+
+fn collect_entries(flag: &str, entries: Vec<(String, String)>) -> Result<BTreeMap<String, String>, Error> {
+    let mut metadata = BTreeMap::new();
+    for (name, value) in entries {
+        if metadata.contains_key(&name) {
+            return Err(Error::invalid_argument(format!("{flag} repeats the name {name:?}")));
+        }
+        metadata.insert(name, value);
+    }
+    Ok(metadata)
 }
 
 #[derive(clap::Args)]
@@ -177,6 +184,24 @@ pub struct RelocateArguments {
     version: Option<u64>,
 }
 
+#[derive(clap::Args)]
+pub struct UpdateMetadataArguments {
+    #[command(flatten)]
+    target: TargetArguments,
+    /// An entry to add or replace. Repeatable
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_metadata_entry)]
+    set: Vec<(String, String)>,
+    /// The name of an entry to remove. Repeatable
+    #[arg(long, value_name = "NAME")]
+    remove: Vec<String>,
+    /// Fail unless the key exists with this version
+    #[arg(long, value_name = "VERSION")]
+    if_version: Option<u64>,
+    /// Fail unless the record has this revision
+    #[arg(long, value_name = "REVISION")]
+    if_revision: Option<u64>,
+}
+
 async fn put_object(session: &Session, arguments: PutArguments) -> Result<()> {
     let BytesArguments { size, checksum, locations } = arguments.bytes;
     let content = ObjectContent { size, checksum, locations, metadata: arguments.metadata.into_map()? };
@@ -213,12 +238,18 @@ async fn get_object(session: &Session, GetArguments { name, version }: GetArgume
 async fn relocate_object(session: &Session, arguments: RelocateArguments) -> Result<()> {
     let RelocateArguments { target, if_revision, locations, version } = arguments;
     let relocation = Relocation { version, if_revision, locations };
-    let relocated = session.client.relocate_object(target.into_target(Condition::None), relocation).await?;
-    let text = format_fields([
-        ("revision", relocated.revision.to_string()),
-        ("request_id", relocated.request_id.to_string()),
-    ]);
-    session.print_result(Output::Revised(relocated), &text)
+    print_revised(
+        session,
+        session.client.relocate_object(target.into_target(Condition::None), relocation).await?,
+    )
+}
+
+async fn update_metadata(session: &Session, arguments: UpdateMetadataArguments) -> Result<()> {
+    let UpdateMetadataArguments { target, set, remove, if_version, if_revision } = arguments;
+    let condition =
+        ConditionFields { if_version, if_revision, ..ConditionFields::default() }.into_condition()?;
+    let update = MetadataUpdate { set: collect_entries("--set", set)?, remove };
+    print_revised(session, session.client.update_metadata(target.into_target(condition), update).await?)
 }
 
 async fn get_outcome(session: &Session, arguments: OutcomeArguments) -> Result<()> {
@@ -241,6 +272,11 @@ async fn locate_key(session: &Session, name: ObjectName) -> Result<()> {
 pub fn print_written(session: &Session, written: Written) -> Result<()> {
     let fields = [("version", written.version.to_string()), ("request_id", written.request_id.to_string())];
     session.print_result(Output::Written(written), &format_fields(fields))
+}
+
+fn print_revised(session: &Session, revised: Revised) -> Result<()> {
+    let fields = [("revision", revised.revision.to_string()), ("request_id", revised.request_id.to_string())];
+    session.print_result(Output::Revised(revised), &format_fields(fields))
 }
 
 fn format_record(key: &str, record: &Record) -> String {

@@ -3,8 +3,8 @@
 use std::cell::LazyCell;
 
 use zonemeta_protocol::{
-    ImportedVersion, Location, ObjectContent, Position, Record, RecordStamp, Timestamp, WriteFailure,
-    WriteOutcome, get_uuid_time_ms,
+    ImportedVersion, Location, Position, Record, RecordStamp, Timestamp, WriteFailure, WriteOutcome,
+    get_uuid_time_ms,
 };
 use zonemeta_storage::{RowReader, StorageResult};
 
@@ -78,7 +78,8 @@ impl Removals {
     }
 }
 
-/// Whether `record` is the version in `row` after a relocation in its source, and this cluster has not relocated it.
+/// Whether `record` is the version in `row` after a relocation or a metadata update in its source, and this cluster
+/// has done neither.
 fn is_later_revision(record: &Record, row: &RecordRow<'_>) -> StorageResult<bool> {
     let (stamp, revisions) = (&row.packed.stamp, row.find_import_revisions()?);
     if record.revision <= revisions.source
@@ -87,9 +88,10 @@ fn is_later_revision(record: &Record, row: &RecordRow<'_>) -> StorageResult<bool
     {
         return Ok(false);
     }
-    let relocated =
-        ObjectContent { locations: record.content.locations.clone(), ..row.packed.decode_content()? };
-    Ok(stamp.modified_at == record.modified_at && relocated == record.content)
+    let (size, checksum) = row.packed.decode_size_and_checksum()?;
+    Ok(stamp.modified_at == record.modified_at
+        && size == record.content.size
+        && checksum == record.content.checksum)
 }
 
 impl ObjectMachine {

@@ -1,6 +1,6 @@
-//! The writes that name a version: its deletion and its relocation.
+//! The writes to an existing version: its deletion, its relocation and the update of its metadata.
 
-use zonemeta_protocol::{ObjectContent, RecordStamp, Relocation, WriteOutcome};
+use zonemeta_protocol::{MetadataUpdate, ObjectContent, RecordStamp, Relocation, WriteFailure, WriteOutcome};
 use zonemeta_storage::StorageResult;
 
 use crate::key_change::{KeyChange, NewVersion, StoredVersion};
@@ -51,7 +51,30 @@ impl ObjectMachine {
         };
         let content =
             ObjectContent { locations: relocation.locations.clone(), ..before.row.packed.decode_content()? };
-        let after = self.build_revision(evaluation, before.row, &content)?;
+        self.store_revision(evaluation, before, &content)
+    }
+
+    pub(crate) fn update_metadata(
+        &mut self,
+        evaluation: &Evaluation<'_>,
+        update: &MetadataUpdate,
+    ) -> StorageResult<WriteOutcome> {
+        let Some(row) = &evaluation.record else {
+            return Ok(self.record_failure(evaluation, WriteFailure::NoSuchKey));
+        };
+        match update.apply_to(row.packed.decode_content()?) {
+            Ok(content) => self.store_revision(evaluation, StoredVersion { row, is_current: true }, &content),
+            Err(failure) => Ok(self.record_failure(evaluation, failure)),
+        }
+    }
+
+    fn store_revision(
+        &mut self,
+        evaluation: &Evaluation<'_>,
+        before: StoredVersion<'_>,
+        content: &ObjectContent,
+    ) -> StorageResult<WriteOutcome> {
+        let after = self.build_revision(evaluation, before.row, content)?;
         let released = self.apply_key_change(evaluation, KeyChange::Revise { before, after })?;
         let RecordStamp { version, revision, .. } = after.stamp;
         Ok(self.record_outcome(evaluation, WriteOutcome::Committed { version, revision }, released))

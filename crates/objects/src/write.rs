@@ -116,6 +116,7 @@ impl ObjectMachine {
             Mutation::Delete => self.delete_record(evaluation),
             Mutation::DeleteVersion { version } => self.delete_version(evaluation, get_related(), *version),
             Mutation::Relocate(relocation) => self.relocate_version(evaluation, get_related(), relocation),
+            Mutation::UpdateMetadata(update) => self.update_metadata(evaluation, &update.0),
             Mutation::Import(import) => self.import_version(evaluation, get_related(), import),
             Mutation::CreateUpload { metadata } => Ok(self.create_upload(evaluation, metadata)),
             Mutation::PutPart { part, .. } => self.put_part(evaluation, get_related(), part),
@@ -208,6 +209,12 @@ fn answer_duplicate(uuid: Uuid, digest: Option<RequestDigest>, recorded: Sequenc
             Err(Rejection::InvalidArgument(format!(
                 "request_id UUID {uuid} was used for a different write; expected the same content and condition"
             )))
+        }
+        // A lookup needs no cause, and a client of version 6 cannot decode these.
+        None if let WriteOutcome::Failed(WriteFailure::NoSuchKey | WriteFailure::MetadataTooLarge) =
+            recorded.value.outcome =>
+        {
+            Ok(WriteOutcome::PreconditionFailed)
         }
         _ => Ok(recorded.value.outcome),
     };

@@ -1,4 +1,4 @@
-//! Puts that race with relocations, and the conditions on revisions and delete markers.
+//! Puts that race with relocations, and updates of metadata.
 
 mod common;
 
@@ -83,6 +83,12 @@ fn build_blobs(volume_id: u64, blob_ids: std::ops::Range<u32>) -> Vec<Location> 
     blob_ids
         .map(|id| Location { blob_id: id.to_be_bytes()[..].into(), ..build_location(volume_id) })
         .collect()
+}
+
+fn build_update(name: &str, value: &str, removed_name: &str) -> Mutation {
+    let update =
+        MetadataUpdate { set: [(name.into(), value.into())].into(), remove: vec![removed_name.into()] };
+    Mutation::UpdateMetadata(codec::Tagged(update))
 }
 
 #[test]
@@ -222,4 +228,70 @@ fn keep_the_row_format_and_refuse_new_conditions_at_version_6() {
     ] {
         assert_invalid(key.execute_write(condition, Mutation::Delete), message);
     }
+    assert_invalid(
+        key.execute_write(Condition::None, build_update("a", "1", "b")),
+        "update_metadata requires 7",
+    );
+}
+
+#[test]
+fn update_only_the_metadata_and_the_revision() {
+    let mut key = TestKey::new(true, &build_locations([1]));
+    key.relocate_record(&build_locations([2]));
+    let mut expected = key.get_record();
+    let updates =
+        [("a", "1", "absent"), ("b", "2", "absent"), ("c", "3", "a")].map(|(name, value, removed_name)| {
+            key.build_request(Condition::None, build_update(name, value, removed_name))
+        });
+    for update in updates.iter().chain(&updates[..1]) {
+        key.shard.submit_request(update.clone());
+    }
+    key.shard.run_until_idle();
+    assert!(!key.try_write(
+        Condition::IfRevision { revision: expected.revision, version: None },
+        build_update("a", "", "b")
+    ));
+    expected.revision += 3;
+    expected.content.metadata = [("b".into(), "2".into()), ("c".into(), "3".into())].into();
+    assert_eq!(key.get_record(), expected);
+    assert_eq!(key.shard.list_garbage(), build_locations([1]));
+    assert!(!key.try_put(&build_locations([1])));
+}
+
+#[test]
+fn record_failed_updates_and_report_them_to_lookups_as_version_6_does() {
+    let mut key = TestKey::new(true, &[]);
+    let value = "x".repeat(limits::MAX_METADATA_BYTES - 1);
+    assert!(key.try_write(Condition::None, build_update("a", &value, "b")));
+    assert_invalid(key.execute_write(Condition::None, build_update("a", "", "a")), "set and remove");
+    for failure in [WriteFailure::MetadataTooLarge, WriteFailure::NoSuchKey] {
+        let uuid = key.shard.generate_uuid();
+        let request = set_bucket_properties(
+            build_write(KEY, uuid, Condition::None, build_update("b", "", "c")),
+            0,
+            true,
+        );
+        for _ in 0..2 {
+            assert_eq!(
+                key.shard.execute_request(request.clone()),
+                build_answer(WriteOutcome::Failed(failure))
+            );
+            assert!(key.try_write(Condition::None, Mutation::Delete));
+        }
+        assert_eq!(
+            key.shard.execute_request(build_lookup(KEY, uuid)),
+            build_answer(WriteOutcome::PreconditionFailed)
+        );
+    }
+}
+
+#[test]
+fn import_a_relocation_that_follows_a_metadata_update() {
+    let mut source = TestKey::new(false, &build_locations([1]));
+    let mut target = TestKey { shard: Shard::new(), is_versioned: false };
+    target.import_record(source.get_record());
+    assert!(source.try_write(Condition::None, build_update("a", "1", "b")));
+    source.relocate_record(&build_locations([2]));
+    target.import_record(source.get_record());
+    assert_eq!(target.get_record(), source.get_record());
 }

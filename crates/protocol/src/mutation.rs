@@ -5,12 +5,12 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::deserialize_metadata;
-use crate::limits::{MAX_INTEGER, MAX_LOCATION_COUNT, validate_integer};
+use crate::codec::{Tagged, deserialize_metadata};
+use crate::limits::{MAX_INTEGER, MAX_LOCATION_COUNT, MAX_METADATA_BYTES, validate_integer};
 use crate::record::{estimate_location_bytes, estimate_metadata_bytes, validate_metadata};
 use crate::{
-    Access, Error, ErrorCode, Feature, ImportedVersion, ObjectContent, Part, Relocation, UploadCompletion,
-    version_6,
+    Access, Error, ErrorCode, Feature, ImportedVersion, MetadataUpdate, ObjectContent, Part, Relocation,
+    UploadCompletion, version_6,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,6 +129,8 @@ pub enum Mutation {
     AbortUpload {
         upload_id: u64,
     },
+    /// The request digest covers the encoding, so a later field must be omitted at its default.
+    UpdateMetadata(Tagged<MetadataUpdate>),
 }
 
 /// The variant of [`crate::Output`] that a committed write returns.
@@ -178,6 +180,8 @@ define_mutation_table! {
     DeleteVersion { version } => "delete_object", Write, Written, 0, validate_integer("version", *version);
     Relocate(relocation) => "relocate_object", Write, Revised,
         estimate_location_bytes(&relocation.locations), relocation.validate();
+    UpdateMetadata(Tagged(update)) => "update_metadata", Write, Revised,
+        update.estimate_size_bytes(), update.validate();
     // An import chooses its version, and raises a counter that other buckets share.
     Import(import) => "import_object", Administer, Imported,
         import.record.content.estimate_size_bytes(), import.validate();
@@ -210,6 +214,10 @@ pub enum WriteFailure {
     NotImported,
     /// The imported version may have been deleted, and its bytes collected.
     MayBeCollected,
+    /// The key has no current record to update.
+    NoSuchKey,
+    /// The updated metadata would exceed [`MAX_METADATA_BYTES`].
+    MetadataTooLarge,
 }
 
 impl WriteFailure {
@@ -219,6 +227,11 @@ impl WriteFailure {
             WriteFailure::NoSuchUpload => (
                 ErrorCode::NoSuchUpload,
                 format!("upload_id is {upload_id}, but key {key:?} has no such open upload"),
+            ),
+            WriteFailure::NoSuchKey => (ErrorCode::NoSuchKey, format!("key {key:?} does not exist")),
+            WriteFailure::MetadataTooLarge => (
+                ErrorCode::InvalidArgument,
+                format!("set would make the metadata of key {key:?} exceed {MAX_METADATA_BYTES} bytes"),
             ),
             WriteFailure::NotImported => {
                 (ErrorCode::PreconditionFailed, format!("key {key:?} has this version or a newer write"))

@@ -142,6 +142,22 @@ class Client:
         fields = {"if_revision": if_revision, "locations": locations, "version": version, "request_id": request_id}
         return self._execute_write("relocate_object", types.Revised, bucket=bucket, key=key, **fields)
 
+    def update_metadata(
+        self,
+        bucket: str,
+        key: str,
+        *,
+        set: Mapping[str, str] | None = None,
+        remove: Sequence[str] | None = None,
+        if_version: int | None = None,
+        if_revision: int | None = None,
+        request_id: str | None = None,
+    ) -> types.Revised:
+        """Adds or replaces the entries in `set`, and removes the names in `remove`. The version stays."""
+        update = {"set": set, "remove": remove, "if_version": if_version, "if_revision": if_revision}
+        target = {"bucket": bucket, "key": key, "request_id": request_id}
+        return self._execute_write("update_metadata", types.Revised, **target, **update)
+
     def get_outcome(self, request_id: str) -> types.Outcome:
         """Aborts the write if it has not committed, so that the answer is final."""
         return self._execute_read("get_outcome", types.Outcome, request_id=request_id)

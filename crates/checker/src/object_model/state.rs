@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::Serialize;
+use zonemeta_protocol::codec::Tagged;
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
     Condition, ErrorCode, ImportedVersion, ListParts, Location, MonotonicTime, Mutation, ObjectContent,
@@ -191,6 +192,14 @@ impl KeyState {
                 stored.revision = revision;
                 stored.content.as_mut()?.locations.clone_from(&relocation.locations);
             }
+            Mutation::UpdateMetadata(Tagged(update)) => {
+                (self.find_record(None)?.0 == version).then_some(())?;
+                let stored = self.versions.get_mut(&version)?;
+                stored.revision = revision;
+                let metadata = &mut stored.content.as_mut()?.metadata;
+                metadata.retain(|name, _| !update.remove.contains(name));
+                metadata.extend(update.set.clone());
+            }
             Mutation::CreateUpload { metadata } => {
                 self.uploads.insert(version, Upload { metadata: metadata.clone(), parts: BTreeMap::new() });
             }
@@ -253,10 +262,9 @@ impl KeyState {
         match self.versions.last_key_value() {
             None => !import.restore_deleted && !self.is_versioned && self.max_number > 0,
             Some((&latest, stored)) if latest < version => stored.imported_time.is_none(),
-            Some(_) => self
-                .versions
-                .get(&version)
-                .map_or(!self.is_versioned, |stored| !stored.is_relocated_by(import)),
+            Some(_) => {
+                self.versions.get(&version).map_or(!self.is_versioned, |stored| !stored.is_revised_by(import))
+            }
         }
     }
 
@@ -305,6 +313,9 @@ impl KeyState {
                 Some(ErrorCode::NoSuchUpload)
             }
             _ if !self.is_condition_met(condition, mutation) => Some(ErrorCode::PreconditionFailed),
+            (_, Mutation::UpdateMetadata(_)) => {
+                self.find_record(None).is_none().then_some(ErrorCode::NoSuchKey)
+            }
             (_, Mutation::Relocate(Relocation { version, if_revision, .. })) => {
                 let revision = self.find_record(*version).map(|(_, stored)| stored.revision);
                 (revision != Some(*if_revision)).then_some(ErrorCode::PreconditionFailed)
@@ -373,14 +384,14 @@ impl Version {
         self.content.as_ref().map_or(&[], |content| &content.locations)
     }
 
-    fn is_relocated_by(&self, ImportedVersion { record, is_delete_marker, .. }: &ImportedVersion) -> bool {
-        let locations = record.content.locations.clone();
-        let relocated = self.content.clone().map(|content| ObjectContent { locations, ..content });
+    fn is_revised_by(&self, ImportedVersion { record, is_delete_marker, .. }: &ImportedVersion) -> bool {
+        let ObjectContent { locations, metadata, .. } = record.content.clone();
+        let revised = self.content.clone().map(|content| ObjectContent { locations, metadata, ..content });
         self.imported_revisions
             .is_some_and(|(source, committed)| source < record.revision && committed == self.revision)
             && self.imported_time == Some(record.modified_at)
             && !is_delete_marker
-            && relocated.as_ref() == Some(&record.content)
+            && revised.as_ref() == Some(&record.content)
     }
 
     fn matches_record(&self, record: &Record, has_content: bool) -> bool {

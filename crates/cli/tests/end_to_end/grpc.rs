@@ -204,6 +204,7 @@ async fn serve_uploads_and_batches() {
         call_method!(client.batch_get_objects(BatchGetRequest { requests: gets })),
     ];
     let describe_result = |result: BatchResult| match result.result.unwrap() {
+        batch_result::Result::MetadataUpdated(_) => unreachable!("the batch has no update"),
         batch_result::Result::Record(record) => format!("size {}", record.size),
         batch_result::Result::Written(_) => "written".to_owned(),
         batch_result::Result::Error(error) => error.code,

@@ -1,8 +1,9 @@
 //! The operations on the record or a version of one key.
 
+use zonemeta_protocol::codec::Tagged;
 use zonemeta_protocol::{
-    DeleteObject, Error, Imported, ImportedVersion, Mutation, Operation, Outcome, Output, PutObject, Record,
-    Relocation, RequestId, Revised, WriteTarget, Written,
+    DeleteObject, Error, Imported, ImportedVersion, MetadataUpdate, Mutation, Operation, Outcome, Output,
+    PutObject, Record, Relocation, RequestId, Revised, WriteTarget, Written,
 };
 
 use crate::client::{Client, execute_typed};
@@ -47,6 +48,16 @@ impl Client {
             Operation::from_mutation(target, Mutation::Relocate(relocation)),
             Output::Revised
         )
+    }
+
+    /// An absent key is `no_such_key`, unless the condition of `target` fails first.
+    pub async fn update_metadata(
+        &self,
+        target: WriteTarget,
+        update: MetadataUpdate,
+    ) -> Result<Revised, Error> {
+        let mutation = Mutation::UpdateMetadata(Tagged(update));
+        execute_typed!(self, Operation::from_mutation(target, mutation), Output::Revised)
     }
 
     pub async fn import_object(

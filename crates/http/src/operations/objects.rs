@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use zonemeta_protocol::codec::Tagged;
 use zonemeta_protocol::{
-    Condition, ConditionFields, DeleteObject, Error, HexBytes, Imported, ImportedVersion, Location, Mutation,
-    ObjectContent, Operation, Outcome, PutObject, Record, Relocation, RequestId, Revised, Timestamp,
-    WriteTarget, Written,
+    Condition, ConditionFields, DeleteObject, Error, HexBytes, Imported, ImportedVersion, Location,
+    MetadataUpdate, Mutation, ObjectContent, Operation, Outcome, PutObject, Record, Relocation, RequestId,
+    Revised, Timestamp, WriteTarget, Written,
 };
 
 use super::define_endpoints;
@@ -18,11 +19,14 @@ define_endpoints! {
     "put_object"(PutObjectRequest), PutObject -> Written: Written(written) => written;
     "delete_object"(DeleteObjectRequest), DeleteObject -> Written: Written(written) => written;
     "relocate_object"(RelocateObjectRequest), RelocateObject -> Relocated: Revised(revised) => revised;
+    "update_metadata"(UpdateMetadataRequest), UpdateMetadata -> MetadataUpdated: Revised(revised) => revised;
     "import_object"(ImportObjectRequest), ImportObject -> Imported: Imported(imported) => imported;
     "get_outcome"(GetOutcomeRequest), GetOutcome -> Outcome: Outcome(outcome) => outcome;
     "batch_get_objects"(BatchGetRequest), BatchGetObjects -> BatchResults: Batch { results } => results;
     "batch_put_objects"(BatchPutRequest), BatchPutObjects -> BatchResults: Batch { results } => results;
     "batch_delete_objects"(BatchDeleteRequest), BatchDeleteObjects -> BatchResults: Batch { results } => results;
+    "batch_update_metadata"(BatchUpdateMetadataRequest), BatchUpdateMetadata -> BatchResults:
+        Batch { results } => results;
 }
 
 define_request! {
@@ -87,6 +91,23 @@ define_request! {
     )
 }
 
+define_request! {
+    UpdateMetadataRequest {
+        bucket: String,
+        key: String,
+        set: Option<BTreeMap<String, String>>,
+        remove: Option<Vec<String>>,
+        if_revision: Option<u64>,
+        if_version: Option<u64>,
+        request_id: Option<RequestId>,
+    } => {
+        let condition = build_put_condition(None, if_version, if_revision)?;
+        let update = MetadataUpdate { set: set.unwrap_or_default(), remove: remove.unwrap_or_default() };
+        let target = WriteTarget { bucket, key, condition, request_id };
+        Operation::from_mutation(target, Mutation::UpdateMetadata(Tagged(update)))
+    }
+}
+
 // With `bucket` added, an entry of `list_versions` is a valid body. `is_latest` follows from the versions.
 define_request! {
     ImportObjectRequest {
@@ -122,7 +143,12 @@ define_request! { BatchPutRequest { requests: BatchRequests<PutObjectRequest> } 
 
 define_request! { BatchDeleteRequest { requests: BatchRequests<DeleteObjectRequest> } => requests.into_call()? }
 
+define_request! {
+    BatchUpdateMetadataRequest { requests: BatchRequests<UpdateMetadataRequest> } => requests.into_call()?
+}
+
 convert_values! {
+    Vec<String> => Option<Vec<String>>: |names| Some(names);
     Vec<BatchResult> => proto::BatchResults: |results| proto::BatchResults { results: results.convert()? };
     RecordBody => proto::Record: |RecordBody { key, version, revision, content, modified_at }| {
         let ObjectContent { size, checksum, locations, metadata } = content;
@@ -136,6 +162,7 @@ convert_values! {
 convert_fields! {
     Written => proto::Written { version, request_id }
     Revised => proto::Relocated { version, revision, request_id }
+    Revised => proto::MetadataUpdated { version, revision, request_id }
     Imported => proto::Imported { is_imported, request_id }
 }
 
@@ -159,10 +186,11 @@ fn convert_outcome(outcome: Outcome) -> proto::Outcome {
 }
 
 fn convert_batch_result(result: BatchResult) -> Result<proto::batch_result::Result, Error> {
-    use proto::batch_result::Result::{Error, Record, Written};
+    use proto::batch_result::Result::{Error, MetadataUpdated, Record, Written};
     match result {
         BatchResult::Success(SuccessBody::Record(record)) => record.convert().map(Record),
         BatchResult::Success(SuccessBody::Written(written)) => written.convert().map(Written),
+        BatchResult::Success(SuccessBody::Revised(revised)) => revised.convert().map(MetadataUpdated),
         BatchResult::Success(body) => unreachable!("a batch returned {body:?}"),
         BatchResult::Failure(body) => body.error.convert().map(Error),
     }

@@ -1,14 +1,16 @@
 //! The operations on the record or a version of one key.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::codec::deserialize_truncated;
+use crate::codec::{deserialize_metadata, deserialize_truncated};
 use crate::limits::{
-    IMPORTED_LOCATIONS_VERSION, MAX_INTEGER, MAX_LOCATION_COUNT, MIN_RESTORED_VERSION_FLOOR,
-    validate_integer, validate_range,
+    IMPORTED_LOCATIONS_VERSION, MAX_INTEGER, MAX_LOCATION_COUNT, MAX_METADATA_BYTES,
+    MIN_RESTORED_VERSION_FLOOR, validate_integer, validate_range,
 };
-use crate::record::validate_locations;
-use crate::{Condition, Error, Location, Mutation, ObjectContent, Record, RequestId};
+use crate::record::{estimate_metadata_bytes, validate_locations, validate_metadata};
+use crate::{Condition, Error, Location, Mutation, ObjectContent, Record, RequestId, WriteFailure};
 
 /// The latest time that RFC 3339 text can be converted to and from, in the year 9999.
 const MAX_TIMESTAMP_MS: u64 = 253_402_207_200_000;
@@ -63,6 +65,45 @@ pub struct Relocation {
     pub if_revision: u64,
     #[serde(deserialize_with = "deserialize_truncated::<MAX_LOCATION_COUNT, _, _>")]
     pub locations: Vec<Location>,
+}
+
+/// Changes entries of the current record's metadata, and keeps its version, modification time and other content.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MetadataUpdate {
+    /// The entries to add or replace.
+    #[serde(deserialize_with = "deserialize_metadata")]
+    pub set: BTreeMap<String, String>,
+    /// The names to remove. They need not exist, and must not be in `set`.
+    #[serde(deserialize_with = "deserialize_truncated::<MAX_METADATA_BYTES, _, _>")]
+    pub remove: Vec<String>,
+}
+
+impl MetadataUpdate {
+    pub fn apply_to(&self, mut content: ObjectContent) -> Result<ObjectContent, WriteFailure> {
+        for name in &self.remove {
+            content.metadata.remove(name);
+        }
+        content.metadata.extend(self.set.clone());
+        validate_metadata(&content.metadata).map_err(|_| WriteFailure::MetadataTooLarge)?;
+        Ok(content)
+    }
+
+    pub(crate) fn estimate_size_bytes(&self) -> usize {
+        estimate_metadata_bytes(&self.set) + size_of_val(&self.remove[..]) + self.count_removed_bytes()
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        validate_metadata(&self.set)?;
+        validate_range("remove count", self.remove.len(), 0, MAX_METADATA_BYTES)?;
+        validate_range("remove size in bytes", self.count_removed_bytes(), 0, MAX_METADATA_BYTES)?;
+        self.remove.iter().find(|name| self.set.contains_key(*name)).map_or(Ok(()), |name| {
+            Err(Error::invalid_argument(format!("set and remove have the name {name:?}; expected it in one")))
+        })
+    }
+
+    fn count_removed_bytes(&self) -> usize {
+        self.remove.iter().map(String::len).sum()
+    }
 }
 
 /// A version to restore with its version, revision and modification time.

@@ -1,10 +1,11 @@
 //! Draws the operations on the model's buckets.
 
 use zonemeta_checker::get_request_id;
+use zonemeta_protocol::codec::Tagged;
 use zonemeta_protocol::{
     Condition, HexBytes, ImportedVersion, ListGarbage, ListObjects, ListParts, ListUploads, ListVersions,
-    Location, Mutation, ObjectContent, Operation, Part, Record, Relocation, RequestId, Timestamp,
-    UploadCompletion, WriteTarget, build_uuid,
+    Location, MetadataUpdate, Mutation, ObjectContent, Operation, Part, Record, Relocation, RequestId,
+    Timestamp, UploadCompletion, WriteTarget, build_uuid,
 };
 
 use super::{KEYS, KnownKey, ModelBucket, ModelWorkload, RECREATED_BUCKET};
@@ -130,7 +131,7 @@ impl Writer<'_> {
             Condition::IfLatestVersion(self.known.versions.last().map_or(0, |(version, _)| *version)),
         ]);
         let condition = if self.random.draw_bool(0.3) { condition } else { Condition::None };
-        let kind_count = if prefers_empty && self.random.draw_bool(0.7) { 5 } else { 24 };
+        let kind_count = if prefers_empty && self.random.draw_bool(0.7) { 5 } else { 26 };
         let mutation = match self.random.draw_index(kind_count) {
             0 => Mutation::AbortUpload { upload_id },
             1..3 if !is_versioned => Mutation::Delete,
@@ -160,6 +161,12 @@ impl Writer<'_> {
                 }
                 let (parts, checksum) = (parts.into_values().collect(), HexBytes::default());
                 Mutation::CompleteUpload(Box::new(UploadCompletion { upload_id, parts, checksum }))
+            }
+            19..21 => {
+                let [name, removed] =
+                    self.random.choose_item(&[["name", "tag"], ["tag", "name"], ["tag", "absent"]]);
+                let set = [(name.into(), self.random.draw_seed().to_string())].into();
+                Mutation::UpdateMetadata(Tagged(MetadataUpdate { set, remove: vec![removed.into()] }))
             }
             _ => Mutation::Put(self.generate_content()),
         };
