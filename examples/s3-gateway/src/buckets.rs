@@ -2,7 +2,7 @@
 
 use s3s::dto::*;
 use s3s::{S3Result, s3_error};
-use zonemeta_protocol::BucketOptions;
+use zonemeta_protocol::{BucketOptions, BucketUpdate};
 
 use crate::conversion::{convert_error, convert_io_error, convert_time};
 use crate::gateway::Gateway;
@@ -85,8 +85,6 @@ impl Gateway {
         Ok(GetBucketVersioningOutput { status, ..Default::default() })
     }
 
-    /// Accepts only the setting that the bucket has. Recreating an empty bucket with the other one would not be
-    /// atomic: concurrent requests would find no bucket, and a crash would lose it.
     pub async fn handle_put_versioning(
         &self,
         input: PutBucketVersioningInput,
@@ -96,16 +94,22 @@ impl Gateway {
             return Err(s3_error!(NotImplemented, "MfaDelete is not supported"));
         }
         let is_versioned = self.fetch_versioning(&input.bucket).await?;
-        let expected =
-            if is_versioned { BucketVersioningStatus::ENABLED } else { BucketVersioningStatus::SUSPENDED };
-        match status.filter(|status| status.as_str() != expected) {
-            None => Ok(Default::default()),
-            Some(status) => Err(s3_error!(
-                NotImplemented,
-                "Status is {:?}; expected {expected:?}, because versioning is fixed when a bucket is created. \
-                 The gateway's --versioning option selects it for new buckets",
-                status.as_str()
-            )),
+        match status.as_ref().map(BucketVersioningStatus::as_str) {
+            Some(BucketVersioningStatus::ENABLED) if !is_versioned => {
+                let update = BucketUpdate { versioning: Some(true) };
+                self.client.update_bucket(&input.bucket, update).await.map_err(convert_error)?;
+            }
+            Some(BucketVersioningStatus::SUSPENDED) if is_versioned => {
+                return Err(s3_error!(
+                    NotImplemented,
+                    "Status is Suspended; versioning can be turned on, but not off"
+                ));
+            }
+            None | Some(BucketVersioningStatus::ENABLED | BucketVersioningStatus::SUSPENDED) => {}
+            Some(status) => {
+                return Err(s3_error!(MalformedXML, "Status is {status:?}; expected Enabled or Suspended"));
+            }
         }
+        Ok(Default::default())
     }
 }

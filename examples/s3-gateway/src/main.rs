@@ -60,7 +60,7 @@ struct Arguments {
     /// Connect to zonemeta with TLS, using an identity directory that `zonemeta admin init` generated
     #[arg(long, value_name = "DIR", env = "ZONEMETA_CREDENTIALS")]
     credentials: Option<PathBuf>,
-    /// Create buckets with versioning, which cannot change later
+    /// Create buckets with versioning, which cannot be turned off
     #[arg(long)]
     versioning: bool,
     /// The timeout of each zonemeta operation

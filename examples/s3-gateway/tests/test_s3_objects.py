@@ -144,10 +144,18 @@ def test_versions_and_delete_markers(versioned_gateway):
             s3.get_object(**target, VersionId=version_id)
 
 
-def test_versioning_cannot_change(gateway, versioned_gateway):
-    for creator, status in [(gateway, "Enabled"), (versioned_gateway, "Suspended")]:
-        with expect_error("NotImplemented"):
-            gateway.s3.put_bucket_versioning(Bucket=creator.create_bucket(), VersioningConfiguration={"Status": status})
+def test_turn_versioning_on_but_not_off(gateway):
+    s3, bucket = gateway.s3, gateway.create_bucket()
+    for status in ["Suspended", "Enabled"]:
+        s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": status})
+        s3.put_object(Bucket=bucket, Key="key", Body=status.encode())
+    for status, code in [("Suspended", "NotImplemented"), ("Other", "MalformedXML")]:
+        with expect_error(code):
+            s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": status})
+    assert s3.get_bucket_versioning(Bucket=bucket)["Status"] == "Enabled"
+    versions = s3.list_object_versions(Bucket=bucket)["Versions"]
+    bodies = [gateway.read_object(bucket, "key", VersionId=entry["VersionId"]) for entry in versions]
+    assert bodies == [b"Enabled", b"Suspended"]
 
 
 def test_null_version_of_unversioned_bucket(gateway):
