@@ -35,7 +35,6 @@ pub struct UpdateState {
 #[serde(default, deny_unknown_fields)]
 pub struct BucketUpdate {
     /// Can be turned on, and not off.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub versioning: Option<bool>,
 }
 

@@ -160,7 +160,7 @@ async fn enforce_roles_on_the_native_protocol() {
     }
     assert_eq!(
         cluster.fetch_metric(0, r#"zonemeta_rejections_total{reason="permission_denied"}"#).await,
-        12 + 8
+        15 + 11
     );
 }
 
