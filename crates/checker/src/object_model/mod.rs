@@ -8,6 +8,7 @@ mod garbage;
 mod observation;
 mod search;
 mod state;
+mod versioning;
 
 use std::collections::BTreeSet;
 
@@ -37,7 +38,7 @@ pub struct BucketContents {
     pub garbage: Vec<GarbageEntry>,
 }
 
-/// The calls on one bucket name. It may be deleted and recreated, always with the same versioning.
+/// The calls on one bucket name. Either it is deleted and recreated, always with `is_versioned`, or it may be updated.
 #[derive(Clone, Debug, Default)]
 pub struct BucketHistory {
     pub is_versioned: bool,
@@ -59,6 +60,8 @@ pub struct ModelReport {
 /// Returns a description of the first violation, if there is one.
 pub fn check_object_model(history: &BucketHistory) -> Result<ModelReport, String> {
     let mut keys = collect_steps(&history.calls)?;
+    let update_interval =
+        if history.is_versioned { None } else { versioning::find_update_interval(&history.calls)? };
     let contents = &history.final_contents;
     let listed_keys = contents.versions.iter().map(|version| &version.key);
     let listed_keys = listed_keys.chain(contents.uploads.iter().map(|(upload, _)| &upload.key));
@@ -82,6 +85,11 @@ pub fn check_object_model(history: &BucketHistory) -> Result<ModelReport, String
             observation,
             invoked_at: end,
             completed_at: end,
+        }));
+        key_history.steps.extend(update_interval.map(|(invoked_at, completed_at)| Step {
+            observation: Observation::VersioningEnabled,
+            invoked_at,
+            completed_at,
         }));
         let state = KeyState::new(history);
         search::find_linearization(state, key_history.steps).map_err(describe_violation)?;

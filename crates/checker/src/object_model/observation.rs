@@ -46,6 +46,7 @@ pub(super) enum Observation<'a> {
         min_age_ms: u64,
     },
     BucketDeleted,
+    VersioningEnabled,
     Contents {
         key: &'a str,
         contents: &'a BucketContents,

@@ -40,6 +40,7 @@ struct Upload {
 #[derive(Clone, Debug, Default, Serialize)]
 pub(super) struct KeyState {
     is_versioned: bool,
+    has_unversioned_write: bool,
     start_time: Timestamp,
     upgraded_at: MonotonicTime,
     /// The highest version, revision or upload ID so far.
@@ -78,12 +79,16 @@ impl KeyState {
                 entry.locations.iter().all(|location| self.released_at.get(location).is_some_and(is_old))
             }
             Observation::BucketDeleted => self.versions.is_empty() && self.uploads.is_empty(),
+            Observation::VersioningEnabled => false,
             Observation::Contents { key, contents } => self.has_contents(key, contents),
         }
     }
 
-    /// Returns the state after `step`, if that is a committed write that can happen in this state.
+    /// Returns the state after `step`, if that is an update of the bucket or a committed write that can happen in this state.
     pub fn apply_write(&self, step: &Step<'_>) -> Option<KeyState> {
+        if let Observation::VersioningEnabled = step.observation {
+            return Some(KeyState { is_versioned: true, ..self.clone() });
+        }
         let Observation::Write {
             condition,
             ref mutation,
@@ -99,6 +104,7 @@ impl KeyState {
             return None;
         }
         let mut next = self.clone();
+        next.has_unversioned_write |= !self.is_versioned;
         next.change_key(condition, mutation, version, revision)?;
         next.record_relocations(self, step.invoked_at >= self.upgraded_at);
         let referenced = next.collect_locations();
@@ -260,7 +266,7 @@ impl KeyState {
     fn may_skip_import(&self, import: &ImportedVersion) -> bool {
         let version = import.record.version;
         match self.versions.last_key_value() {
-            None => !import.restore_deleted && !self.is_versioned && self.max_number > 0,
+            None => !import.restore_deleted && self.has_unversioned_write,
             Some((&latest, stored)) if latest < version => stored.imported_time.is_none(),
             Some(_) => {
                 self.versions.get(&version).map_or(!self.is_versioned, |stored| !stored.is_revised_by(import))

@@ -78,3 +78,33 @@ fn reject_leaked_live_and_early_garbage() {
         assert!(violation.contains(expected), "{violation}");
     }
 }
+
+#[test]
+fn reject_unversioned_overwrite_and_stale_settings_after_update() {
+    let build_summary = |versioning| {
+        let (name, created_at) = ("bucket".into(), Timestamp(0));
+        Output::Bucket(BucketSummary {
+            name,
+            stripe_count: 1,
+            stripe_depth: 0,
+            versioning,
+            version_floor: 0,
+            created_at,
+        })
+    };
+    let update =
+        Operation::UpdateBucket { bucket: "bucket".into(), update: BucketUpdate { versioning: Some(true) } };
+    let build_update = |time_ms| build_call(time_ms, update.clone(), build_summary(true));
+    let build_read = |versioning| {
+        build_call(4000, Operation::GetBucket { bucket: "bucket".into() }, build_summary(versioning))
+    };
+    assert_eq!(check_overwrite(vec![build_update(3000), build_read(true)], &[1]), Ok(()));
+    for (calls, expected) in [
+        (vec![build_update(1500)], "no linearization"),
+        (vec![build_update(3000), build_read(false)], "but not in"),
+        (vec![build_read(true)], "before any update"),
+    ] {
+        let violation = check_overwrite(calls, &[1]).unwrap_err();
+        assert!(violation.contains(expected), "{violation}");
+    }
+}

@@ -142,7 +142,6 @@ fn fence_no_shard_of_a_bucket_with_an_object_or_an_unavailable_shard() {
     }
 }
 
-
 #[test]
 fn abort_an_attempt_at_the_first_shard_with_an_object() {
     let mut harness = start_deletion(build_attempt_entry(1, Some(Fencing)));

@@ -5,12 +5,12 @@ use std::time::Duration;
 use zonemeta_checker::{BucketContents, check_object_model, get_request_id};
 use zonemeta_client::Options;
 use zonemeta_protocol::{
-    ControlRequest, ControlResponse, Error, ErrorCode, GarbageEntry, ListGarbage, ListObjects, ListParts,
-    ListUploads, ListVersions, Mutation, Operation, Output, Reply, WriteTarget,
+    CatalogEntry, ControlRequest, ControlResponse, Error, ErrorCode, GarbageEntry, ListGarbage, ListObjects,
+    ListParts, ListUploads, ListVersions, Mutation, Operation, Output, Reply, WriteTarget,
 };
 
-use super::RECREATED_BUCKET;
 use super::operations::build_write;
+use super::{RECREATED_BUCKET, UPDATED_BUCKET};
 use crate::time::{Nanos, SECOND};
 use crate::world::{CheckResult, World};
 
@@ -39,6 +39,10 @@ impl World {
         }
         for index in 0..self.model.buckets.len() {
             let name = self.model.buckets[index].name;
+            if name == UPDATED_BUCKET {
+                let is_versioned = self.wait_for_update(name)?;
+                self.activity.add_count("model_buckets_updated", is_versioned.into());
+            }
             let contents = self.fetch_contents(name)?;
             let history = &mut self.model.buckets[index].history;
             // Faults can delay the upgrade of a node until the end of the run.
@@ -151,14 +155,26 @@ impl World {
         Ok(entries.collect())
     }
 
-    /// Ignores a current bucket, which a delayed creation can have added.
-    fn has_deleted_bucket(&mut self, bucket: &str) -> Result<bool, String> {
+    /// Requires that an interrupted update finishes by itself. Returns whether the bucket then has versioning.
+    pub fn wait_for_update(&mut self, bucket: &str) -> Result<bool, String> {
+        let deadline = self.get_time() + OPERATION_TIMEOUT;
+        while self.fetch_entry(bucket)?.updates.pending.is_some() {
+            if self.get_time() > deadline {
+                return Err(format!("the update of bucket {bucket} is still pending"));
+            }
+            self.run_until(self.get_time() + SECOND, |_| false)?;
+        }
+        let output = self.fetch_output(Operation::GetBucket { bucket: bucket.into() })?;
+        Ok(matches!(output, Output::Bucket(summary) if summary.versioning))
+    }
+
+    fn fetch_entry(&mut self, bucket: &str) -> Result<CatalogEntry, String> {
         let output = self.fetch_output(ControlRequest::GetBucket { name: bucket.into() }.into())?;
         if let Output::Reply(reply) = &output
             && let Reply::Control(response) = &**reply
             && let ControlResponse::Entry(entry) = &**response
         {
-            return Ok(!entry.deleted.is_empty());
+            return Ok(entry.clone());
         }
         Err(format!("reading the catalog returned {output:?}; expected an entry"))
     }
@@ -210,7 +226,8 @@ impl World {
             self.fetch_output(Operation::AcknowledgeGarbage { bucket: bucket.into(), garbage_ids })?;
         }
         let deadline = self.get_time() + PURGE_TIMEOUT;
-        while self.has_deleted_bucket(bucket)? {
+        // A delayed creation can have added a current bucket.
+        while !self.fetch_entry(bucket)?.deleted.is_empty() {
             if self.get_time() > deadline {
                 return Err(format!("the deleted bucket {bucket} is still in the catalog"));
             }

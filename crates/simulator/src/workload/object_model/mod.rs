@@ -16,7 +16,9 @@ use crate::time::ORIGIN_WALL_MS;
 
 /// Has one key, and is deleted and recreated.
 const RECREATED_BUCKET: &str = "model-recreated";
-const BUCKET_NAMES: [&str; 3] = ["model-versioned", "model-unversioned", RECREATED_BUCKET];
+/// Gets versioning under load.
+const UPDATED_BUCKET: &str = "model-updated";
+const BUCKET_NAMES: [&str; 4] = ["model-versioned", "model-unversioned", RECREATED_BUCKET, UPDATED_BUCKET];
 const KEYS: [&str; 3] = ["a", "a/1", "b"];
 
 /// What results have revealed about a key. Much of it is stale, so that writes also fail.
@@ -32,6 +34,8 @@ struct ModelBucket {
     name: &'static str,
     history: BucketHistory,
     is_created: bool,
+    /// Updates start once the history has this many calls.
+    first_update_index: Option<usize>,
     keys: BTreeMap<String, KnownKey>,
     garbage_ids: Vec<String>,
 }
@@ -112,13 +116,15 @@ impl ModelWorkload {
     /// Chooses any subset of the buckets, so that some runs concentrate on one.
     pub fn generate(random: &mut Random) -> ModelWorkload {
         let mut buckets = Vec::new();
-        for (name, is_versioned) in BUCKET_NAMES.into_iter().zip([true, false, random.draw_bool(0.5)]) {
+        for (name, is_versioned) in BUCKET_NAMES.into_iter().zip([true, false, random.draw_bool(0.5), false])
+        {
             let start_time = Timestamp(ORIGIN_WALL_MS / 2);
             let history = BucketHistory { is_versioned, start_time, ..BucketHistory::default() };
             let bucket = ModelBucket {
                 name,
                 history,
                 is_created: false,
+                first_update_index: (name == UPDATED_BUCKET).then(|| random.choose_item(&[0, 30, 100, 300])),
                 keys: BTreeMap::new(),
                 garbage_ids: Vec::new(),
             };

@@ -3,9 +3,9 @@
 use zonemeta_checker::get_request_id;
 use zonemeta_protocol::codec::Tagged;
 use zonemeta_protocol::{
-    Condition, HexBytes, ImportedVersion, ListGarbage, ListObjects, ListParts, ListUploads, ListVersions,
-    Location, MetadataUpdate, Mutation, ObjectContent, Operation, Part, Record, Relocation, RequestId,
-    Timestamp, UploadCompletion, WriteTarget, build_uuid,
+    BucketUpdate, Condition, HexBytes, ImportedVersion, ListGarbage, ListObjects, ListParts, ListUploads,
+    ListVersions, Location, MetadataUpdate, Mutation, ObjectContent, Operation, Part, Record, Relocation,
+    RequestId, Timestamp, UploadCompletion, WriteTarget, build_uuid,
 };
 
 use super::{KEYS, KnownKey, ModelBucket, ModelWorkload, RECREATED_BUCKET};
@@ -27,9 +27,15 @@ impl ModelWorkload {
         let bucket = &mut self.buckets[bucket_index];
         let is_recreated = bucket.name == RECREATED_BUCKET;
         let key = random.choose_item(&KEYS[..if is_recreated { 1 } else { KEYS.len() }]);
+        let is_updated = bucket.first_update_index.is_some_and(|index| bucket.history.calls.len() >= index);
         match random.draw_index(100) {
             0..50 if !bucket.is_created => return bucket.build_creation(random),
             0..8 if is_recreated => return Operation::DeleteBucket { bucket: bucket.name.into() },
+            0..2 if is_updated => {
+                let update = BucketUpdate { versioning: Some(random.draw_bool(0.8)) };
+                return Operation::UpdateBucket { bucket: bucket.name.into(), update };
+            }
+            2..8 if is_updated => return Operation::GetBucket { bucket: bucket.name.into() },
             50..70 => return bucket.generate_read(random, key),
             70..82 => return bucket.generate_collection(random),
             _ => {}
