@@ -1,11 +1,16 @@
 //! `zonemeta admin configure`.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
-use zonemeta_protocol::{ClusterChange, ClusterSettings};
+use zonemeta_protocol::{ClusterChange, ClusterSettings, Error, ErrorCode};
 
 use crate::membership::print_dry_run;
 use crate::output::{format_table, print_json, print_line};
 use crate::session::Session;
+
+const DEFAULT_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct ConfigureArguments {
@@ -57,15 +62,37 @@ pub async fn configure_cluster(session: &Session, arguments: &ConfigureArguments
         garbage_grace_period_s: arguments.garbage_grace_period_s,
         outcome_retention_s: arguments.outcome_retention_s,
     };
+    let has_periods = settings.get_periods() != Default::default();
+    if has_periods {
+        // A program of 0.3.0 would ignore the periods, but refuses this.
+        session.client.list_garbage_holds().await?;
+    }
     let status = match ClusterChange::Configure(settings) {
         change if arguments.dry_run => return print_dry_run(session, change).await,
         _ if settings == ClusterSettings::default() => session.client.get_placement(None).await?,
         change => session.client.change_cluster(change).await?,
     };
+    if has_periods {
+        wait_for_shards(session).await?;
+    }
     if session.is_json {
         return print_json(&status.settings);
     }
     let values: serde_json::Map<_, _> = serde_json::from_value(serde_json::json!(status.settings))?;
     let rows = values.into_iter().map(|(name, value)| [name, value.to_string().replace("null", "none")]);
     print_line(format_table(rows))
+}
+
+/// Returns once every shard uses the controller's retention periods.
+async fn wait_for_shards(session: &Session) -> Result<()> {
+    let deadline = Instant::now() + session.timeout.unwrap_or(DEFAULT_WAIT_TIMEOUT);
+    while let shard_count @ 1.. = session.client.list_garbage_holds().await?.unconfirmed_shard_count {
+        if Instant::now() >= deadline {
+            let message =
+                format!("the settings are stored, but {shard_count} shards have yet to confirm them");
+            return Err(Error::new(ErrorCode::OutcomeUnknown, message).into());
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }

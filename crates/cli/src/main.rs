@@ -9,6 +9,7 @@ mod configure;
 mod dev;
 mod failure;
 mod garbage;
+mod holds;
 mod init;
 mod inventory;
 mod listing;
@@ -114,8 +115,11 @@ enum AdminCommand {
     Resume(membership::ModeArguments),
     /// Print each node's replicas and load, and the changes in progress
     Plan(placement::PlanArguments),
-    /// Print or change the settings of repair and balancing
+    /// Print or change the settings of repair, balancing and retention
     Configure(configure::ConfigureArguments),
+    /// List, create, renew and release the holds that keep the bytes of backups from being collected
+    #[command(subcommand)]
+    Holds(holds::HoldCommand),
     /// Turn on the behavior of a new release, once every node runs it. This cannot be undone
     Upgrade(upgrade::UpgradeArguments),
     /// Split a shard at a key
@@ -203,6 +207,9 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         }
         Command::Admin(AdminCommand::Upgrade(arguments)) => {
             upgrade::upgrade_cluster(&session.await?, &arguments).await
+        }
+        Command::Admin(AdminCommand::Holds(command)) => {
+            holds::run_hold_command(&session.await?, command).await
         }
         Command::Admin(AdminCommand::Split(name)) => placement::split_shard(&session.await?, name).await,
         Command::Admin(AdminCommand::Recover(arguments)) => {

@@ -7,9 +7,9 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use zonemeta_protocol::{
-    BucketSummary, ClusterStatus, Error, ErrorCode, GarbagePage, HexBytes, Imported, Location, ObjectContent,
-    ObjectVersion, Outcome, Output, Page, PartPage, PlacementStatus, Reply, RequestId, Revised, ShardId,
-    ShardVerification, Timestamp, UploadPage, UploadWritten, Written,
+    BucketSummary, ClusterStatus, Error, ErrorCode, GarbageHold, GarbageHolds, GarbagePage, HexBytes,
+    Imported, Location, ObjectContent, ObjectVersion, Outcome, Output, Page, PartPage, PlacementStatus,
+    Reply, RequestId, Revised, ShardId, ShardVerification, Timestamp, UploadPage, UploadWritten, Written,
 };
 
 /// Suggested with a `retry_later` error that carries no delay of its own.
@@ -57,6 +57,8 @@ pub enum SuccessBody {
     Uploads(UploadPage),
     Parts(PartPage),
     Garbage(GarbagePage),
+    Hold(GarbageHold),
+    Holds(GarbageHolds),
     /// In request order.
     Batch {
         results: Vec<BatchResult>,
@@ -143,6 +145,8 @@ impl SuccessBody {
             Output::Uploads(page) => SuccessBody::Uploads(page),
             Output::Parts(page) => SuccessBody::Parts(page),
             Output::Garbage(page) => SuccessBody::Garbage(page),
+            Output::GarbageHold(hold) => SuccessBody::Hold(hold),
+            Output::GarbageHolds(holds) => SuccessBody::Holds(holds),
             Output::Outcome(outcome) => SuccessBody::Outcome(outcome),
             Output::Shard(shard_id) => SuccessBody::Shard { shard_id },
             Output::Status(status) => SuccessBody::Status(status),

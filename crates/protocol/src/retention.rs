@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::deserialize_truncated;
 use crate::limits::{validate_bucket_name, validate_range};
-use crate::{Access, BucketId, Error, Position, Timestamp};
+use crate::{Access, BucketId, Error, Operation, OperationMemory, Position, Timestamp};
 
 /// Also the duration of the hold that a recovered controller creates in place of those that it may have lost.
 pub const MAX_HOLD_DURATION_S: u64 = 35 * 86_400;
@@ -55,7 +55,36 @@ pub enum HoldRequest {
     List,
 }
 
+impl From<HoldRequest> for Operation {
+    fn from(request: HoldRequest) -> Operation {
+        Operation::GarbageHold(Box::new(request))
+    }
+}
+
 impl HoldRequest {
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            HoldRequest::Create(_) => "create_garbage_hold",
+            HoldRequest::Renew { .. } => "renew_garbage_hold",
+            HoldRequest::Release { .. } => "release_garbage_hold",
+            HoldRequest::List => "list_garbage_holds",
+        }
+    }
+
+    pub fn validate(&self) -> Result<(), Error> {
+        if let HoldRequest::Create(request) = self { request.validate() } else { Ok(()) }
+    }
+
+    pub fn estimate_memory(&self) -> OperationMemory {
+        const MAX_HOLD_BYTES: usize = 2048;
+        let hold_count = if *self == HoldRequest::List { MAX_HOLD_COUNT } else { 1 };
+        OperationMemory {
+            request_bytes: MAX_HOLD_BYTES,
+            typical_result_bytes: MAX_HOLD_BYTES,
+            max_result_bytes: hold_count * MAX_HOLD_BYTES,
+        }
+    }
+
     pub fn get_access(&self) -> Access {
         match self {
             HoldRequest::List => Access::Read,

@@ -10,17 +10,20 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::mpsc;
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
-    BucketInfo, Error, ErrorCode, ListObjects, ListVersions, ObjectVersion, Timestamp, VersionPage,
+    BucketInfo, Error, ErrorCode, Feature, ListObjects, ListVersions, ObjectVersion, Timestamp, VersionPage,
     compute_export_floor,
 };
 use zonemeta_storage::OsFileSystem;
 
 use super::format::{
-    Bucket, FORMAT_VERSION, Header, Line, LineReader, MIN_FORMAT_VERSION, Object, encode_creation_token,
+    Bucket, FORMAT_VERSION, Header, Line, LineReader, MIN_FORMAT_VERSION, Object, PREVIOUS_FORMAT_VERSION,
+    encode_creation_token,
 };
+use super::hold::ExportHold;
 use super::progress::Progress;
-use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
+use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient, read_wall_clock};
 use crate::catalog::list_buckets;
+use crate::holds::parse_hold_duration;
 use crate::output::{OutputError, format_json, print_notice};
 use crate::session::Session;
 
@@ -38,6 +41,12 @@ pub struct ExportArguments {
     /// Continue an interrupted export in FILE
     #[arg(long)]
     resume: bool,
+    /// Keep the exported bytes from being collected for this long after the export ends or is interrupted
+    #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = parse_hold_duration, conflicts_with = "resume")]
+    hold: u64,
+    /// Hold no garbage. An import then needs --assume-bytes-exist
+    #[arg(long, conflicts_with_all = ["hold", "resume"])]
+    no_hold: bool,
 }
 
 struct SourceBucket {
@@ -65,15 +74,23 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
     }
     let buckets = list_source_buckets(session, Options::with_timeout(timeout)).await?;
     let (sender, receiver) = mpsc::channel(QUEUED_PAGE_COUNT);
-    let (file, header, start) = if arguments.resume {
+    let (file, header, start, hold) = if arguments.resume {
         let (file, header, start) = reopen_file(&arguments.file, &buckets)
             .with_context(|| format!("cannot resume {:?}", arguments.file))?;
-        (Some(file), header, start)
+        let hold = match &header.hold {
+            Some(record) => Some(ExportHold::resume_hold(&client, timeout, record).await?),
+            None => None,
+        };
+        (Some(file), header, start, hold)
     } else {
-        let started_at = Timestamp(jiff::Timestamp::now().as_millisecond() as u64);
-        let header = Header { format_version: FORMAT_VERSION, started_at, buckets: arguments.buckets };
+        let file = create_file(&arguments.file)?;
+        let result = start_export(&client, timeout, &arguments).await;
+        if result.is_err() && file.is_some() {
+            std::fs::remove_file(&arguments.file)?;
+        }
+        let (header, hold) = result?;
         sender.send(vec![Line::Header(header.clone())]).await?;
-        (create_file(&arguments.file)?, header, ResumePoint::default())
+        (file, header, ResumePoint::default(), hold)
     };
     if file.is_some() {
         OsFileSystem.sync_name(&arguments.file)?;
@@ -81,16 +98,49 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
     let writer = tokio::task::spawn_blocking(move || write_lines(file, receiver));
     let progress = Progress::new(start.object_count);
     let result = Exporter { client, timeout, sender, progress, object_count: start.object_count }
-        .export_buckets(buckets, &header, start)
+        .finish_export(buckets, &header, start, hold)
         .await;
     match writer.await? {
         Err(error) if arguments.file == Path::new("-") => return Err(OutputError(error).into()),
         written => written.with_context(|| format!("cannot write {:?}", arguments.file))?,
     }
-    let object_count =
-        result.inspect_err(|_| print_notice("The export is incomplete; continue it with --resume."))?;
-    print_notice(format_args!("Exported {object_count} objects"));
+    let (object_count, restorable_until) = result.inspect_err(|error| {
+        if error.downcast_ref().is_none_or(|error: &Error| error.code != ErrorCode::PreconditionFailed) {
+            print_notice("The export is incomplete; continue it with --resume.");
+        }
+    })?;
+    match restorable_until {
+        Some(time) => print_notice(format_args!("Exported {object_count} objects, restorable until {time}")),
+        None => print_notice(format_args!(
+            "Exported {object_count} objects without a garbage hold. A collector may delete their bytes, so an \
+             import needs --assume-bytes-exist."
+        )),
+    }
     Ok(())
+}
+
+/// Returns the header of a new export, once its hold has started.
+async fn start_export(
+    client: &Client,
+    timeout: Duration,
+    arguments: &ExportArguments,
+) -> Result<(Header, Option<ExportHold>)> {
+    let (started_at, buckets) = (read_wall_clock(), arguments.buckets.clone());
+    // Until `admin upgrade`, the cluster can return to a release that reads only the older format.
+    let is_upgraded = Feature::GarbageHolds.is_enabled(client.get_placement(None).await?.cluster_version);
+    let format_version = if is_upgraded { FORMAT_VERSION } else { PREVIOUS_FORMAT_VERSION };
+    let mut hold = None;
+    if is_upgraded && !arguments.no_hold {
+        hold = ExportHold::create_hold(client, timeout, arguments.hold, &buckets).await?;
+    }
+    if hold.is_none() && !arguments.no_hold {
+        let requirement = if is_upgraded { "the read-write role" } else { "`zonemeta admin upgrade`" };
+        print_notice(format_args!("The export holds no garbage, because that needs {requirement}."));
+    }
+    Ok((
+        Header { format_version, started_at, buckets, hold: hold.as_ref().map(ExportHold::build_record) },
+        hold,
+    ))
 }
 
 /// Returns all buckets, sorted by name.
@@ -197,12 +247,35 @@ struct Exporter {
 }
 
 impl Exporter {
-    async fn export_buckets(
+    /// Writes all lines after `start`, and renews `hold` meanwhile. Returns the values of the `end` line.
+    async fn finish_export(
         mut self,
         buckets: Vec<SourceBucket>,
         header: &Header,
+        start: ResumePoint,
+        hold: Option<ExportHold>,
+    ) -> Result<(u64, Option<Timestamp>)> {
+        let export = self.export_buckets(buckets, header, start);
+        let restorable_until = match hold {
+            None => export.await.map(|()| None)?,
+            Some(hold) => {
+                tokio::select! {
+                    result = export => result?,
+                    error = hold.renew_periodically() => return Err(error.into()),
+                }
+                Some(hold.finish_hold().await?)
+            }
+        };
+        self.sender.send(vec![Line::End { object_count: self.object_count, restorable_until }]).await?;
+        Ok((self.object_count, restorable_until))
+    }
+
+    async fn export_buckets(
+        &mut self,
+        buckets: Vec<SourceBucket>,
+        header: &Header,
         mut start: ResumePoint,
-    ) -> Result<u64> {
+    ) -> Result<()> {
         for bucket in buckets {
             if bucket.name < start.bucket
                 || !(header.buckets.is_empty() || header.buckets.contains(&bucket.name))
@@ -216,8 +289,7 @@ impl Exporter {
             }
             self.export_versions(&bucket, line, last_object).await?;
         }
-        self.sender.send(vec![Line::End { object_count: self.object_count }]).await?;
-        Ok(self.object_count)
+        Ok(())
     }
 
     /// Returns `None` if the name of `bucket` now belongs to another bucket, whose versions need not fit its line.

@@ -9,7 +9,9 @@ use zonemeta_protocol::{
     BucketInfo, HexBytes, ImportedVersion, Location, ObjectContent, ObjectVersion, Record, Timestamp,
 };
 
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
+/// The newest format that 0.3.0 reads. It has no garbage hold.
+pub const PREVIOUS_FORMAT_VERSION: u32 = 2;
 /// The only format that 0.1.0 and 0.2.0 read. It lacks [`Bucket::creation_token`].
 pub const MIN_FORMAT_VERSION: u32 = 1;
 /// Twice the JSON of the largest record.
@@ -24,6 +26,9 @@ pub enum Line {
     Object(Object),
     End {
         object_count: u64,
+        /// Supersedes [`HoldRecord::restorable_until`].
+        #[serde(skip_serializing_if = "Option::is_none")]
+        restorable_until: Option<Timestamp>,
     },
 }
 
@@ -34,6 +39,17 @@ pub struct Header {
     pub started_at: Timestamp,
     /// Empty for all.
     pub buckets: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hold: Option<HoldRecord>,
+}
+
+/// The garbage hold that the source had before the first object was read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HoldRecord {
+    pub hold_id: u64,
+    pub name: String,
+    pub restorable_until: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -171,9 +187,8 @@ impl<R: BufRead> LineReader<R> {
             Line::Header(header) => self.header = Some(header.clone()),
             Line::Bucket(_) => {}
             Line::Object(_) => self.object_count += 1,
-            Line::End { object_count } if *object_count != self.object_count => bail!(
-                "object_count is {object_count}, but the file has {} objects; after editing an export, remove its \
-                 `header` and `end` lines",
+            Line::End { object_count, .. } if *object_count != self.object_count => bail!(
+                "object_count is {object_count}, but the file has {} objects; after editing an export, correct its `end` line",
                 self.object_count
             ),
             Line::End { .. } => self.has_ended = true,

@@ -13,12 +13,14 @@ use tokio::sync::{mpsc, watch};
 use zonemeta_client::{Client, Completion, Options};
 use zonemeta_protocol::limits::{MAX_RESTORED_VERSION_FLOOR, validate_range};
 use zonemeta_protocol::{
-    BucketInfo, BucketOptions, BucketUpdate, Error, ErrorCode, Mutation, Operation, Output, WriteTarget,
+    BucketInfo, BucketOptions, BucketUpdate, Error, ErrorCode, Mutation, Operation, Output, Timestamp,
+    WriteTarget,
 };
 
-use super::format::{Bucket, Line, LineReader, Object};
+use super::format::{Bucket, Header, Line, LineReader, Object};
 use super::progress::Progress;
 use super::range::{RangeArguments, RangeFilter};
+use super::restorability::{check_restorability, read_final_time};
 use super::retention::extend_retention;
 use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
 use crate::catalog::fetch_bucket;
@@ -40,18 +42,24 @@ pub struct ImportArguments {
     /// Writes in flight. Lower it to leave more capacity to other clients
     #[arg(long, value_name = "COUNT", default_value_t = 4096, value_parser = clap::value_parser!(u16).range(1..=32768))]
     concurrency: u16,
-    /// Also restore versions that may have been deleted here. Their locations must still hold their bytes
+    /// Also restore versions that may have been deleted here
     #[arg(long)]
     restore_deleted: bool,
+    /// State that every location still holds its bytes, although no garbage hold has kept them
+    #[arg(long)]
+    assume_bytes_exist: bool,
     #[command(flatten)]
     range: RangeArguments,
 }
 
 pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Result<()> {
     let timeout = session.timeout.unwrap_or(DEFAULT_TIMEOUT);
-    let input: Box<dyn io::Read + Send> = match &*arguments.file {
-        path if path == Path::new("-") => Box::new(io::stdin()),
-        path => Box::new(File::open(path).with_context(|| format!("cannot open {path:?}"))?),
+    let (final_time, input): (_, Box<dyn io::Read + Send>) = match &*arguments.file {
+        path if path == Path::new("-") => (None, Box::new(io::stdin())),
+        path => {
+            let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+            (read_final_time(&file), Box::new(file))
+        }
     };
     let (sender, completions) = mpsc::unbounded_channel();
     let current_bucket = watch::Sender::default();
@@ -66,6 +74,8 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
             arguments.range.clone(),
         )
         .await?,
+        checked_header: None,
+        final_time,
         creation_tokens: HashMap::new(),
         skipped_versioning: HashMap::new(),
         current_bucket,
@@ -98,6 +108,14 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
             importer.find_resume_line()
         ))
     })?;
+    if let Some(header) = &importer.checked_header {
+        let result = check_restorability(&importer.client, header, importer.final_time).await;
+        result.inspect_err(|_| {
+            print_notice(format_args!(
+                "Imported {imported_count} objects, but cannot confirm that their bytes exist."
+            ))
+        })?;
+    }
     if let Some(filter) = &importer.filter {
         let result = filter.check_buckets();
         result.inspect_err(|_| print_notice(format_args!("Imported {imported_count} objects")))?;
@@ -134,6 +152,10 @@ struct Importer {
     options: Options,
     restore_deleted: bool,
     filter: Option<RangeFilter>,
+    /// The header whose hold must last until the import ends.
+    checked_header: Option<Header>,
+    /// The `restorable_until` of the `end` line.
+    final_time: Option<Timestamp>,
     /// Without a `filter`, the bucket that each name had at its `bucket` line, or else at its first object.
     creation_tokens: HashMap<String, u64>,
     /// The `versioning` of each `bucket` line before `--start-line`. The name may have another bucket by now.
@@ -170,6 +192,7 @@ impl Importer {
         let mut previous_bucket: Option<Bucket> = None;
         while let Some(line) = reader.read_line()? {
             let line_number = reader.line_number;
+            self.check_hold(&line, arguments)?;
             if let Line::Bucket(bucket) = &line
                 && previous_bucket
                     .replace(bucket.clone())
@@ -238,6 +261,19 @@ impl Importer {
                 .await?;
             Ok(())
         })
+    }
+
+    /// Also sees the lines before `--start-line`.
+    fn check_hold(&mut self, line: &Line, arguments: &ImportArguments) -> Result<()> {
+        match line {
+            Line::Header(header) if !arguments.assume_bytes_exist => {
+                Handle::current().block_on(check_restorability(&self.client, header, self.final_time))?;
+                self.checked_header = Some(header.clone());
+            }
+            Line::End { restorable_until, .. } => self.final_time = *restorable_until,
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Returns the `creation_token` of the bucket that must receive `object`, or `None` if the filter excludes it.

@@ -2,14 +2,16 @@
 
 mod export;
 mod format;
+mod hold;
 mod import;
 mod progress;
 mod range;
+mod restorability;
 mod retention;
 
 use std::time::Duration;
 
-use zonemeta_protocol::{Error, ErrorCode};
+use zonemeta_protocol::{Error, ErrorCode, Timestamp};
 
 pub use export::{ExportArguments, export_objects};
 pub use import::{ImportArguments, import_objects};
@@ -21,4 +23,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 fn is_transient(error: &Error) -> bool {
     matches!(error.code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown)
+}
+
+fn read_wall_clock() -> Timestamp {
+    Timestamp(jiff::Timestamp::now().as_millisecond() as u64)
 }

@@ -13,11 +13,11 @@ use crate::http::get_array;
 use crate::process::{CommandOutput, PROGRAM, wait_until};
 use crate::proxy::Proxy;
 
-fn run_line(cluster: &DevCluster, line: &str) -> CommandOutput {
+pub fn run_line(cluster: &DevCluster, line: &str) -> CommandOutput {
     cluster.run_cli(&line.split(' ').chain(["--timeout", "100s", "--json"]).collect::<Vec<_>>())
 }
 
-fn import_text(cluster: &DevCluster, text: impl AsRef<[u8]>, options: &str) -> CommandOutput {
+pub fn import_text(cluster: &DevCluster, text: impl AsRef<[u8]>, options: &str) -> CommandOutput {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, text).unwrap();
     run_line(cluster, format!("import {} {options}", file.path().display()).trim_end())
@@ -35,7 +35,7 @@ fn list_object_lines(text: &str) -> Vec<&str> {
     text.lines().filter(|line| line.starts_with(r#"{"object""#)).collect()
 }
 
-fn export_file(cluster: &DevCluster, path: &Path, options: &str) -> String {
+pub fn export_file(cluster: &DevCluster, path: &Path, options: &str) -> String {
     run_line(cluster, format!("export {} {options}", path.display()).trim_end()).expect_success();
     fs::read_to_string(path).unwrap()
 }
@@ -68,7 +68,10 @@ fn restore_every_version_and_keep_versions_increasing() {
         [line_ends[0], line_ends[1], line_ends[700] - 1, line_ends[700] + 9, line_ends[1502], line_ends[3004]]
     {
         fs::write(&path, &exported.as_bytes()[..length]).unwrap();
-        assert!(export_file(&source, &path, "--resume") == exported, "length={length}");
+        let resumed = export_file(&source, &path, "--resume");
+        let [resumed, expected] =
+            [&resumed, &exported].map(|text| text.rsplit_once("restorable_until").unwrap());
+        assert!(resumed.0 == expected.0 && resumed.1 != expected.1, "length={length}");
     }
 
     import_text(&target, &exported[..line_ends[999]], "").expect_failure(1, "the export is incomplete");
@@ -87,14 +90,14 @@ fn export_a_bucket_again_that_was_recreated_before_the_resumption() {
     let (bucket, directory) = (cluster.connect_http(0).create_bucket(), tempfile::tempdir().unwrap());
     let path = directory.path().join("export.jsonl");
     run_line(&cluster, &format!("put {bucket} a --size 1 --checksum 00")).expect_success();
-    let interrupted = export_file(&cluster, &path, &format!("--bucket {bucket}"));
+    let interrupted = export_file(&cluster, &path, &format!("--no-hold --bucket {bucket}"));
     fs::write(&path, &interrupted[..interrupted.find(r#"{"end""#).unwrap()]).unwrap();
     for line in ["delete NAME a", "bucket delete NAME", "bucket create NAME --versioning", "delete NAME b"] {
         run_line(&cluster, &line.replace("NAME", &bucket)).expect_success();
     }
     let resumed =
         export_file(&cluster, &path, "--resume").replace(&bucket, &crate::http::generate_bucket_name());
-    assert_eq!(import_text(&cluster, resumed, "").expect_json()["imported_count"], 1);
+    assert_eq!(import_text(&cluster, resumed, "--assume-bytes-exist").expect_json()["imported_count"], 1);
 }
 
 #[test]
@@ -122,7 +125,8 @@ fn exit_with_141_when_the_output_of_an_export_is_closed() {
     // A child of another test holds the reader until it executes its program.
     while (&writer).write(b"\n").is_ok() {}
     let mut command = cluster.build_client_command(PROGRAM);
-    let status = command.args(["export", "-", "--timeout", "100s"]).stdout(writer).status().unwrap();
+    let status =
+        command.args(["export", "-", "--no-hold", "--timeout", "100s"]).stdout(writer).status().unwrap();
     assert_eq!(status.code(), Some(141));
 }
 
@@ -284,7 +288,7 @@ fn restore_a_bucket_whose_name_is_no_longer_valid() {
     assert_eq!(import_text(&get_shared_cluster(), text, "").expect_json()["imported_count"], 1);
 }
 
-const FULL_RANGE_OPTIONS: &str = "--restore-deleted --range 00-ffffffffffffffff";
+const FULL_RANGE_OPTIONS: &str = "--assume-bytes-exist --restore-deleted --range 00-ffffffffffffffff";
 
 fn import_full_range(cluster: &DevCluster, text: &str, options: &str) -> CommandOutput {
     import_text(cluster, text, &format!("{FULL_RANGE_OPTIONS} {options}"))
@@ -294,7 +298,8 @@ fn import_full_range(cluster: &DevCluster, text: &str, options: &str) -> Command
 fn export_deleted_key(cluster: &DevCluster) -> (String, String) {
     let bucket = cluster.connect_http(0).create_bucket();
     cluster.connect_http(0).put_object(&bucket, "key", json!({})).expect_version();
-    let text = run_line(cluster, &format!("export - --bucket {bucket}")).expect_success();
+    // The recreation of a held name would briefly hold the garbage of other tests.
+    let text = run_line(cluster, &format!("export - --no-hold --bucket {bucket}")).expect_success();
     run_line(cluster, &format!("delete {bucket} key")).expect_success();
     (bucket, text)
 }
@@ -368,7 +373,7 @@ fn check_recreation_during_import(cluster: &DevCluster, mut command: Command, op
 #[test]
 fn import_no_object_into_bucket_that_is_recreated_meanwhile() {
     let cluster = get_shared_cluster();
-    for options in ["--restore-deleted", FULL_RANGE_OPTIONS] {
+    for options in ["--assume-bytes-exist --restore-deleted", FULL_RANGE_OPTIONS] {
         check_recreation_during_import(&cluster, cluster.build_client_command(PROGRAM), options);
     }
 }

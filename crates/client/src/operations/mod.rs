@@ -2,6 +2,7 @@
 
 mod buckets;
 mod garbage;
+mod holds;
 mod listings;
 mod objects;
 mod uploads;

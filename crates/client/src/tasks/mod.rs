@@ -11,6 +11,7 @@ mod deletion;
 pub(crate) mod event;
 mod forward;
 pub(crate) mod garbage;
+mod holds;
 mod list;
 mod locate;
 pub(crate) mod object;

@@ -16,6 +16,7 @@ use super::deletion::DeletionTask;
 use super::event::{Event, Step};
 use super::forward::forward_operation;
 use super::garbage::{AcknowledgeTask, ListGarbageTask};
+use super::holds::HoldTask;
 use super::list::ListTask;
 use super::locate::LocateTask;
 use super::object::ObjectTask;
@@ -34,6 +35,7 @@ pub(crate) enum Task {
     List(Box<ListTask>),
     ListGarbage(Box<ListGarbageTask>),
     Acknowledge(AcknowledgeTask),
+    Hold(HoldTask),
     Purge(Box<PurgeTask>),
     Locate(LocateTask),
     Ping(PingTask),
@@ -128,6 +130,7 @@ impl Task {
             Operation::AcknowledgeGarbage { bucket, garbage_ids } => {
                 Task::Acknowledge(AcknowledgeTask::new(bucket, garbage_ids))
             }
+            Operation::GarbageHold(request) => Task::Hold(HoldTask::new(request)),
             Operation::PurgeBucket { bucket, deleted } => {
                 Task::Purge(Box::new(PurgeTask::new(bucket, *deleted)))
             }
@@ -169,6 +172,7 @@ impl Task {
             Task::List(task) => task.handle_event(context, event),
             Task::ListGarbage(task) => task.handle_event(context, event),
             Task::Acknowledge(task) => task.handle_event(context, event),
+            Task::Hold(task) => task.handle_event(context, event),
             Task::Purge(task) => task.handle_event(context, event),
             Task::Locate(task) => task.handle_event(context, event),
             Task::Ping(task) => task.handle_event(context, event),

@@ -22,7 +22,8 @@ use crate::codec::deserialize_truncated;
 use crate::limits::{MAX_BATCH_ITEMS, validate_integer};
 use crate::{
     Access, BucketId, BucketInfo, BucketOptions, BucketUpdate, ClusterStatus, ControlRequest, Error,
-    Mutation, NodeId, Record, Reply, RequestBody, RequestId, ShardId, ShardRequest, ShardVerification, codec,
+    HoldRequest, Mutation, NodeId, Record, Reply, RequestBody, RequestId, ShardId, ShardRequest,
+    ShardVerification, codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +90,8 @@ pub enum Operation {
     WriteToBucket { creation_token: u64, target: WriteTarget, mutation: Box<Mutation> },
     /// Returns `Bucket`, once no write can follow the previous settings. An empty `update` only finishes a pending one.
     UpdateBucket { bucket: String, update: BucketUpdate },
+    /// Returns `GarbageHolds` for a listing, `Done` for a release, and otherwise a `GarbageHold` that is not pending.
+    GarbageHold(Box<HoldRequest>),
 }
 
 // The columns are the name, the access, the routing through proxies, the target, the memory, and the validation of
@@ -123,6 +126,8 @@ define_operation_table! {
         Memory::CONTENT_PAGE, validate_page_size("max_entries", request.max_entries);
     AcknowledgeGarbage { bucket, garbage_ids } => "acknowledge_garbage", Write, Any, Bucket(bucket),
         garbage::estimate_acknowledgement_memory(garbage_ids), garbage::validate_ids(garbage_ids);
+    GarbageHold(request) => request.get_name(), request.get_access(), Any, Cluster,
+        request.estimate_memory(), request.validate();
 
     CreateBucket { bucket, stripe_count, options } => "create_bucket", Administer, Unrepeatable, Bucket(bucket),
         Memory::NONE, buckets::validate_creation(*stripe_count, options);
@@ -184,4 +189,6 @@ pub enum Output {
     Status(ClusterStatus),
     Verification(ShardVerification),
     Reply(Box<Reply>),
+    GarbageHold(crate::GarbageHold),
+    GarbageHolds(crate::GarbageHolds),
 }

@@ -1,0 +1,84 @@
+//! `zonemeta admin holds`.
+
+use anyhow::Result;
+use zonemeta_protocol::{CreateGarbageHold, Error, GarbageHold, MAX_HOLD_DURATION_S, Output};
+
+use crate::output::format_table_with_header;
+use crate::session::Session;
+
+#[derive(clap::Subcommand)]
+pub enum HoldCommand {
+    /// List the holds
+    List,
+    /// List no location that is released from now on as garbage, until the hold expires
+    Create {
+        name: String,
+        /// The time from the creation, or from a renewal, to the expiry, such as 12h or 7d
+        #[arg(long, value_parser = parse_hold_duration)]
+        duration: u64,
+        /// Hold only this bucket's garbage. Repeatable
+        #[arg(long = "bucket", value_name = "BUCKET")]
+        buckets: Vec<String>,
+    },
+    /// Restart the duration of a hold that has not expired
+    Renew {
+        hold_id: u64,
+        /// No further renewal is expected, so never report the hold as stalled
+        #[arg(long = "final")]
+        is_final: bool,
+    },
+    /// End a hold before it expires
+    Release {
+        hold_id: u64,
+        /// Confirm that the backups which rely on the hold may lose their bytes
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+pub async fn run_hold_command(session: &Session, command: HoldCommand) -> Result<()> {
+    let client = &session.client;
+    let hold = match command {
+        HoldCommand::List => {
+            let listing = client.list_garbage_holds().await?;
+            let text = format_holds(&listing.holds);
+            return session.print_result(Output::GarbageHolds(listing), &text);
+        }
+        HoldCommand::Create { name, duration, buckets } => {
+            client.create_garbage_hold(CreateGarbageHold { name, duration_s: duration, buckets }).await?
+        }
+        HoldCommand::Renew { hold_id, is_final } => client.renew_garbage_hold(hold_id, is_final).await?,
+        HoldCommand::Release { hold_id, accept_data_loss: false } => {
+            return Err(Error::invalid_argument(format!(
+                "after the release of hold {hold_id}, a collector may delete bytes that a backup needs; pass \
+                 --accept-data-loss to confirm"
+            ))
+            .into());
+        }
+        HoldCommand::Release { hold_id, accept_data_loss: true } => {
+            client.release_garbage_hold(hold_id).await?;
+            return session.print_result(Output::Done, &format!("Released hold {hold_id}"));
+        }
+    };
+    let text = format_holds(std::slice::from_ref(&hold));
+    session.print_result(Output::GarbageHold(hold), &text)
+}
+
+fn format_holds(holds: &[GarbageHold]) -> String {
+    let rows = holds.iter().map(|hold| {
+        let buckets = if hold.buckets.is_empty() { "(all)".to_owned() } else { hold.buckets.join(",") };
+        let state = hold.state.get_name().to_owned();
+        [hold.hold_id.to_string(), hold.name.clone(), state, hold.expires_at.to_string(), buckets]
+    });
+    format_table_with_header(["ID", "NAME", "STATE", "EXPIRES", "BUCKETS"], rows)
+}
+
+/// Returns seconds.
+pub fn parse_hold_duration(text: &str) -> Result<u64, String> {
+    let convert_span = |span: jiff::Span| span.to_duration(jiff::SpanRelativeTo::days_are_24_hours());
+    let duration = text.parse().and_then(convert_span).ok().filter(|duration| duration.subsec_nanos() == 0);
+    let seconds = duration.and_then(|duration| u64::try_from(duration.as_secs()).ok());
+    seconds.filter(|seconds| (1..=MAX_HOLD_DURATION_S).contains(seconds)).ok_or_else(|| {
+        format!("expected whole seconds with a unit, from 1s to {}d", MAX_HOLD_DURATION_S / 86_400)
+    })
+}
