@@ -114,3 +114,14 @@ def test_apply_each_write_once_while_a_zone_is_killed(private_cluster):
         client.create_bucket("photos", versioning=True)
         versions = sorted(pool.map(put_version, range(400)), reverse=True)
         assert [entry.version for page in client.paginate_versions("photos") for entry in page.versions] == versions
+
+
+def test_garbage_hold(client: zonemeta.Client, bucket: str) -> None:
+    client.put_object(bucket, "key", size=1, checksum="00", locations=[Location(1, "a1")])
+    hold = client.create_garbage_hold(bucket, duration_s=600, buckets=[bucket])
+    client.delete_object(bucket, "key")
+    assert not any(page.entries for page in client.paginate_garbage(bucket, min_age_ms=0))
+    assert client.renew_garbage_hold(hold.hold_id, is_final=True) in client.list_garbage_holds().holds
+    client.release_garbage_hold(hold.hold_id, accept_data_loss=True)
+    with pytest.raises(zonemeta.PreconditionFailed, match="was released"):
+        client.renew_garbage_hold(hold.hold_id)

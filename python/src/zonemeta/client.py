@@ -109,7 +109,9 @@ class Client:
         if_absent: bool = False,
         request_id: str | None = None,
     ) -> types.Written:
-        put = types.Put(bucket, key, size, checksum, locations, metadata, if_version, if_absent, request_id, if_revision)
+        put = types.Put(
+            bucket, key, size, checksum, locations, metadata, if_version, if_absent, request_id, if_revision
+        )
         return self._execute_write("put_object", types.Written, **msgspec.structs.asdict(put))
 
     def get_object(self, bucket: str, key: str, *, version: int | None = None) -> types.Record:
@@ -247,8 +249,21 @@ class Client:
         return self._paginate_listing("list_garbage", types.GarbagePage, bucket=bucket, min_age_ms=min_age_ms)
 
     def acknowledge_garbage(self, bucket: str, garbage_ids: Iterable[str]) -> None:
-        request = Request({"bucket": bucket, "garbage_ids": list(garbage_ids)}, is_write=True, is_idempotent=True)
-        self._execute_request("acknowledge_garbage", request, dict)
+        self._execute_idempotent_write("acknowledge_garbage", dict, bucket=bucket, garbage_ids=list(garbage_ids))
+
+    def create_garbage_hold(self, name: str, *, duration_s: int, buckets: Sequence[str] = ()) -> types.GarbageHold:
+        body = {"name": name, "duration_s": duration_s, "buckets": buckets}
+        return self._execute_idempotent_write("create_garbage_hold", types.GarbageHold, **body)
+
+    def renew_garbage_hold(self, hold_id: int, *, is_final: bool = False) -> types.GarbageHold:
+        body = {"hold_id": hold_id, "is_final": is_final}
+        return self._execute_idempotent_write("renew_garbage_hold", types.GarbageHold, **body)
+
+    def release_garbage_hold(self, hold_id: int, *, accept_data_loss: bool) -> None:
+        self._execute_idempotent_write("release_garbage_hold", dict, hold_id=hold_id, accept_data_loss=accept_data_loss)
+
+    def list_garbage_holds(self) -> types.GarbageHolds:
+        return self._execute_read("list_garbage_holds", types.GarbageHolds)
 
     def get_status(self) -> types.ClusterStatus:
         return self._execute_read("get_status", types.ClusterStatus)
@@ -265,6 +280,9 @@ class Client:
 
     def _execute_write(self, operation: str, result_type: type[T], /, **body: Any) -> T:
         return self._execute_request(operation, _build_write(body), result_type)
+
+    def _execute_idempotent_write(self, operation: str, result_type: type[T], /, **body: Any) -> T:
+        return self._execute_request(operation, Request(body, is_write=True, is_idempotent=True), result_type)
 
     def _execute_request(self, operation: str, request: Request, result_type: type[T]) -> T:
         # A write that cannot be repeated gets the whole timeout.

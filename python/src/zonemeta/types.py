@@ -147,6 +147,22 @@ class GarbagePage(Page):
     entries: list[GarbageEntry]
 
 
+class GarbageHold(Struct):
+    hold_id: int
+    name: str
+    buckets: list[str]
+    state: str
+    duration_s: int
+    created_at: datetime
+    expires_at: datetime
+
+
+class GarbageHolds(Struct):
+    holds: list[GarbageHold]
+    current_time: datetime
+    unconfirmed_shard_count: int
+
+
 class PartPage(Struct):
     parts: list[Part]
     is_truncated: bool

@@ -3,6 +3,7 @@
 mod buckets;
 mod cluster;
 mod garbage;
+mod holds;
 mod listings;
 mod objects;
 mod uploads;
@@ -20,6 +21,7 @@ const FAMILIES: &[&[Endpoint]] = &[
     listings::ENDPOINTS,
     uploads::ENDPOINTS,
     garbage::ENDPOINTS,
+    holds::ENDPOINTS,
     buckets::ENDPOINTS,
     cluster::ENDPOINTS,
 ];
