@@ -84,9 +84,11 @@ impl Catalog {
     }
 
     /// Returns the entry as it enters `self.era`. Its version replaces every lost one in the caches, and its deletion
-    /// attempt every lost one in the shards. An unfinished attempt ends, because its fences may be gone.
+    /// attempt every lost one in the shards. A decided deletion finishes, since the reconciliation tells every shard. Any
+    /// other attempt ends, because its fences may be gone.
     pub fn recover_entry(&mut self, name: &str) -> CatalogEntry {
         let mut entry = self.get_entry(name);
+        remove_committed_bucket(&mut entry);
         if let Some(bucket) = &mut entry.current {
             bucket.deletion_attempt = self.era << ERA_SHIFT;
             (bucket.deletion_phase, bucket.max_version_counter) = (None, 0);
@@ -202,13 +204,10 @@ impl Catalog {
         let mut entry = self.get_entry(name);
         let bucket =
             find_current(&mut entry, bucket_id).filter(|bucket| bucket.deletion_attempt == attempt)?;
-        match bucket.deletion_phase.take()? {
+        match bucket.deletion_phase? {
             DeletionPhase::Fencing => return None,
-            DeletionPhase::Aborting => {}
-            DeletionPhase::Committing => {
-                entry.deleted.extend(entry.current.take());
-                entry.updates = Default::default();
-            }
+            DeletionPhase::Aborting => bucket.deletion_phase = None,
+            DeletionPhase::Committing => remove_committed_bucket(&mut entry),
         }
         Some(self.assign_version(entry))
     }
@@ -291,6 +290,16 @@ pub fn is_page_full(page: &[CatalogEntry]) -> bool {
 
 fn count_items(entry: &CatalogEntry) -> usize {
     entry.deleted.len() + entry.fences.get_uuid_count()
+}
+
+/// Moves the current bucket to the deleted ones, if its deletion is committing.
+fn remove_committed_bucket(entry: &mut CatalogEntry) {
+    if let Some(bucket) =
+        entry.current.take_if(|bucket| bucket.deletion_phase == Some(DeletionPhase::Committing))
+    {
+        entry.deleted.push(BucketInfo { deletion_phase: None, ..bucket });
+        entry.updates = Default::default();
+    }
 }
 
 pub(crate) fn find_current(entry: &mut CatalogEntry, bucket_id: BucketId) -> Option<&mut BucketInfo> {

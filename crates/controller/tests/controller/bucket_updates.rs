@@ -120,3 +120,15 @@ fn restart_deletion_that_a_shard_has_committed_once_every_shard_has_reported() {
     controller.change_leader(3);
     assert_eq!(read_phase(&mut controller), Some(DeletionPhase::Fencing));
 }
+
+#[test]
+fn finish_deletion_that_recovered_catalog_has_decided() {
+    let mut controller = Controller::new(3);
+    let bucket_id = controller.create_bucket(NAME, 1);
+    controller.fetch_entry(BeginDeletion { name: NAME.into(), bucket_id, last_attempt: 0 });
+    controller.fetch_entry(DecideDeletion { name: NAME.into(), bucket_id, attempt: 1, is_empty: true, max_version_counter: VERSION_COUNTER });
+    recover_controller(&mut controller, RecoveryEpoch(3));
+    let entry = read_entry(&mut controller);
+    assert_eq!(entry.current, None);
+    assert_eq!(entry.deleted[0].max_version_counter, VERSION_COUNTER);
+}
