@@ -95,6 +95,8 @@ fn is_node_specific(body: &RequestBody) -> bool {
             | RequestBody::RecoverReplicaWithDeletions(..)
             | RequestBody::RecoverOldRows(_)
             | RequestBody::GetClusterVersion
+            | RequestBody::GetRecoveryState
+            | RequestBody::StoreRecoveryFence(_)
             | RequestBody::AnnounceNodes(_)
             | RequestBody::GetOutageId { .. }
             | RequestBody::WaiveOutage { .. }

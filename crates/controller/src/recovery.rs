@@ -43,3 +43,21 @@ pub fn skip_lost_values(
     *last_bucket_id = bucket_id.try_into().unwrap_or(u32::MAX);
     Ok(counters.encode())
 }
+
+/// Returns 0 for the empty state of a new controller.
+pub fn read_catalog_version(machine_state: &[u8]) -> u64 {
+    Counters::decode(machine_state).map_or(0, |counters| counters.catalog_version)
+}
+
+/// Adds the rows of those `entries`, from a node's copy of the catalog, that are later than `machine_state`.
+pub fn write_later_entries(
+    machine_state: &[u8],
+    entries: &[zonemeta_protocol::CatalogEntry],
+    builder: &mut zonemeta_storage::WriteBatchBuilder,
+) {
+    let version = read_catalog_version(machine_state);
+    for entry in entries.iter().filter(|entry| entry.version > version) {
+        let rows = [crate::rows::encode_entry(entry)].into_iter().chain(crate::rows::encode_updates(entry));
+        rows.for_each(|(key, value)| builder.put_row(&key, &value));
+    }
+}

@@ -113,6 +113,8 @@ impl WorkerAssignment {
             | RequestBody::WaiveOutage { .. }
             | RequestBody::Bootstrap(_)
             | RequestBody::GetClusterVersion
+            | RequestBody::GetRecoveryState
+            | RequestBody::StoreRecoveryFence(_)
             | RequestBody::AnnounceNodes(_)
             | RequestBody::GetCachedBucket { .. } => 0,
         }

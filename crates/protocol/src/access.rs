@@ -41,11 +41,13 @@ impl RequestBody {
             | RequestBody::ListCachedBuckets { .. }
             | RequestBody::GetReplicas { .. } => Access::Read,
             RequestBody::InspectReplica { .. }
+            | RequestBody::GetRecoveryState
             | RequestBody::GetOutageId { .. }
             | RequestBody::GetClusterVersion => Access::Inspect,
             RequestBody::RecoverReplica(_)
             | RequestBody::RecoverReplicaWithDeletions(..)
             | RequestBody::RecoverOldRows(_)
+            | RequestBody::StoreRecoveryFence(_)
             | RequestBody::AnnounceNodes(_)
             | RequestBody::Bootstrap(_)
             | RequestBody::Retired

@@ -2,21 +2,19 @@
 
 mod fence;
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
 pub use self::fence::{RecoveryFence, RecoveryFences, RecoveryState};
-use crate::{BucketLayout, BucketState, DiskId, NodeId, Position, ShardDescriptor, ShardId};
+use crate::{
+    BucketLayout, BucketState, CatalogEntry, DiskId, NodeId, Position, RecoveryEpoch, ShardDescriptor,
+    ShardId, codec,
+};
 
 /// The *era* is the part of a generation, a term or a replica number above these bits. Each recovery raises it.
 pub const ERA_SHIFT: u32 = 32;
 /// What each era adds to the controller's catalog version, map version and last shard ID. It is far more than a
 /// controller ever assigns.
 pub const CONTROLLER_COUNTS_PER_ERA: u64 = 1 << 36;
-/// A node counts as lost only after it has been silent for this long. After a shorter pause it resumes without
-/// asking for recoveries.
-pub const MIN_RECOVERY_SILENCE: Duration = Duration::from_secs(5);
 
 /// A node's answer to [`crate::RequestBody::InspectReplica`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +46,12 @@ pub struct ReplicaInspection {
     /// While standbys vote, these replace the halves. A quorum has a majority of the votes of each rule, and a
     /// majority of a vote's members casts it.
     pub standby_rules: Vec<Vec<Vec<VoterIdentity>>>,
+    /// For a replica of the controller: the version of its applied catalog.
+    #[serde(default, with = "codec::tagged_only")]
+    pub catalog_version: u64,
+    /// The entries at the end of the log that a recovery does not apply.
+    #[serde(default, with = "codec::tagged_only")]
+    pub failed_proposal_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +71,9 @@ pub struct StandbyInspection {
     pub last_entry: (u64, u64),
 }
 
+/// The disk is `None` for a node that is down.
+pub type NewVoter = (NodeId, Option<DiskId>);
+
 /// Makes one replica the first voter of a new configuration that shares no Raft ID with any earlier one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryOrder {
@@ -74,14 +81,14 @@ pub struct RecoveryOrder {
     /// The order is refused unless the replica still has this ID and this last entry.
     pub replica_id: u64,
     pub last_entry: (u64, u64),
-    /// The order is refused if the replica's node is in contact with a voter that is not among these.
-    pub inspected_nodes: Vec<NodeId>,
-    /// One for each other zone. The disk is `None` for a node that is down.
-    pub other_voters: Vec<(NodeId, Option<DiskId>)>,
-    /// The highest generation known for the shard and for `missed_splits`.
-    pub generation: u64,
+    /// That of the node's latest [`crate::RecoveryFence`] for the shard and for each recovered child.
+    pub epoch: RecoveryEpoch,
+    /// One for each other zone.
+    pub other_voters: Vec<NewVoter>,
     /// The children that the map has within the replica's range, in order.
     pub missed_splits: Vec<MissedSplit>,
+    /// For the controller: committed entries that the replica may lack.
+    pub catalog_entries: Vec<CatalogEntry>,
 }
 
 /// Like [`RecoveryOrder`] for a shard without a complete replica. It starts from the rows that the node had before it
@@ -90,8 +97,8 @@ pub struct RecoveryOrder {
 pub struct OldRowsOrder {
     /// The latest that is known.
     pub descriptor: ShardDescriptor,
-    /// `None` only asks whether the node would execute the order.
-    pub other_voters: Option<Vec<(NodeId, Option<DiskId>)>>,
+    /// With the epoch. `None` only asks whether the node would execute the order.
+    pub other_voters: Option<(RecoveryEpoch, Vec<NewVoter>)>,
     /// Starts the shard without rows. A node refuses that if it has any in the shard's range.
     pub is_empty: bool,
     pub deletions: Vec<BucketDeletion>,

@@ -86,6 +86,10 @@ pub enum RequestBody {
     AnnounceNodes(Vec<crate::NodeInfo>),
     /// For a node that belongs to no cluster. Returns `EmptyDisk`.
     Bootstrap(Box<crate::BootstrapRequest>),
+    /// Returns `RecoveryState`.
+    GetRecoveryState,
+    /// Returns `Done` once the fence is durable and its replicas have stopped. Raises the node's cluster version to 7.
+    StoreRecoveryFence(Box<crate::RecoveryFence>),
 }
 
 /// The most positions in a [`RequestBody::GetShards`].
@@ -196,6 +200,7 @@ pub enum Reply {
     ClusterVersion(u32),
     BucketSettings(Box<crate::BucketSettings>),
     EmptyDisk(crate::DiskId),
+    RecoveryState(Box<crate::RecoveryState>),
 }
 
 /// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not

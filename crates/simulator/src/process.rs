@@ -122,6 +122,13 @@ impl World {
             StorageError::Corruption(reason) if machine.get_member().is_some() => {
                 self.abandon_disk(node, &reason)
             }
+            StorageError::Io(_)
+                if !self.operator.is_active(node) && error.to_string().contains("--destroyed-node") =>
+            {
+                self.activity.add_count("exits_of_destroyed_nodes", 1);
+                self.switch_off_node(node);
+                Ok(())
+            }
             StorageError::Io(_) if machine.is_io_error_expected(self.get_time()) => {
                 tracing::info!("exits: {error}");
                 self.activity.add_count("exits_after_io_error", 1);

@@ -4,35 +4,35 @@ mod announcement;
 mod registration;
 mod report;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, future, stream};
 use zonemeta_client::Options;
 use zonemeta_client::recovery::{
-    RecoveryDecision, RecoveryPlanner, build_reconciliation_probe, fetch_whole_map, send_waiver,
+    RecoveryDecision, RecoveryInventory, RecoveryPlanner, ShardDecision, build_reconciliation_probe,
+    fetch_whole_map,
 };
 use zonemeta_protocol::{
-    ClusterMap, Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, NodeInfo, Operation, Output, Position, Reply,
-    RequestBody, ShardDescriptor, ShardId,
+    ClusterMap, Error, ErrorCode, NodeId, NodeInfo, Operation, Output, Position, Reply, RequestBody,
+    ShardDescriptor, ShardId,
 };
 
 use self::report::{Outcome, ShardReport};
 use crate::output::print_notice;
 use crate::session::Session;
+use crate::status::format_node_ids;
 
 /// A recovered shard serves once a second zone has its snapshot. The command waits this long for that.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The wait for the reconciliation with the catalog, once the command has recovered all its shards.
 const RECONCILIATION_TIMEOUT: Duration = Duration::from_secs(30);
-/// A node that has missed additions learns of them only from the added nodes. These count the controller as silent after 2 s,
-/// and then offer their registry to eight nodes in 8 s.
-const DISCOVERY_TIME: Duration = Duration::from_secs(12);
+/// A node that is taken for silent may have the most advanced log.
+const MIN_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_SHARD_COUNT: usize = 8;
-
-type ShardDecision = (ShardId, Result<RecoveryDecision, String>);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("mode").required(true))]
@@ -43,9 +43,12 @@ pub struct RecoverArguments {
     /// Print what would be done and what may be lost, and change nothing
     #[arg(long, group = "mode")]
     dry_run: bool,
-    /// Recover, although acknowledged writes may be lost. The lost nodes must be stopped or wiped
+    /// Recover, although acknowledged writes may be lost. Every node of two zones must answer or be destroyed
     #[arg(long, group = "mode")]
     accept_data_loss: bool,
+    /// A node that will never run again with its disk or its memory. Its ID is retired for good. Repeatable
+    #[arg(long, value_name = "NODE_ID", value_delimiter = ',', conflicts_with = "announce_node")]
+    destroyed_node: Vec<u16>,
     /// Recover nothing, but make the running nodes admit a node that was added while they were down. Repeatable
     #[arg(long, value_name = "NODE_TOML", group = "mode", conflicts_with = "shard")]
     announce_node: Vec<PathBuf>,
@@ -56,27 +59,16 @@ struct ClusterPlan {
     /// The shards of earlier recoveries, unless the command names one.
     recovered_shards: Vec<(ShardId, Position)>,
     nodes: Vec<NodeInfo>,
+    /// Its lock excludes a second command until this one ends.
+    inventory_file: zonemeta_provisioning::LockedInventory,
 }
 
 pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> Result<()> {
     if !arguments.announce_node.is_empty() {
         return announcement::announce_nodes(session, &arguments.announce_node).await;
     }
-    if !arguments.dry_run && session.client.get_status().await?.controller.leader.is_none() {
-        print_notice(format_args!(
-            "The controller has no leader. Waiting {DISCOVERY_TIME:?} for nodes that the survivors may not know."
-        ));
-        tokio::time::sleep(DISCOVERY_TIME).await;
-    }
-    let ClusterPlan { decisions, recovered_shards, nodes } =
-        plan_shards(session, arguments.shard.map(ShardId)).await?;
-    // All waivers come first. An order may need the controller, which may be waiting for a lost node.
-    let prepare_shard = async |(shard_id, decision): ShardDecision| match decision {
-        Ok(decision) if !arguments.dry_run => (shard_id, send_waivers(session, decision).await),
-        decision => (shard_id, decision),
-    };
-    let decisions: Vec<_> =
-        stream::iter(decisions).map(prepare_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
+    let ClusterPlan { decisions, recovered_shards, nodes, inventory_file: _lock } =
+        prepare_recovery(session, arguments).await?;
     let finish_shard = async |(shard_id, decision): (_, Result<_, String>)| {
         let outcome = match decision {
             Ok(decision) => execute_decision(session, decision, arguments.dry_run)
@@ -125,6 +117,9 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
             "The controller may lack nodes that have replicas ({error}). Repeat the command once it serves."
         ));
     }
+    if is_executed && !arguments.dry_run && !arguments.destroyed_node.is_empty() {
+        print_notice("Remove the destroyed nodes from the registry with `zonemeta admin decommission`.");
+    }
     let is_refused = |outcome: &Outcome| arguments.shard.is_some() && matches!(outcome, Outcome::HasQuorum);
     let failure_count =
         reports.iter().filter(|report| report.is_failure() || is_refused(&report.outcome)).count();
@@ -151,7 +146,7 @@ async fn wait_for_reconciliation(
 }
 
 pub async fn call_node(session: &Session, node_id: NodeId, body: RequestBody) -> Result<Reply, Error> {
-    let options = Options::with_timeout(session.timeout.unwrap_or_default().max(MIN_RECOVERY_SILENCE));
+    let options = Options::with_timeout(session.timeout.unwrap_or_default().max(MIN_CALL_TIMEOUT));
     match session.client.execute(Operation::CallNode { node_id, body: Box::new(body) }, options).await? {
         Output::Reply(reply) => Ok(*reply),
         output => unreachable!("CallNode returned {output:?}"),
@@ -174,40 +169,59 @@ pub async fn fetch_eras(session: &Session) -> Result<(u64, u64)> {
     Ok((shard_era, map.controller.get_era()))
 }
 
-/// Plans `shard_id`, or else every shard without a leader.
-async fn plan_shards(session: &Session, shard_id: Option<ShardId>) -> Result<ClusterPlan> {
+/// Plans the shards. Unless this is a dry run, it also takes an epoch and stops them.
+async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Result<ClusterPlan> {
+    let mut inventory_file = session.lock_inventory().await?;
+    let destroyed_ids = Vec::from_iter(arguments.destroyed_node.iter().copied().map(NodeId));
+    let mut updated = inventory_file.clone();
+    updated.retire_nodes(&destroyed_ids).context("invalid --destroyed-node")?;
+    let inventory = RecoveryInventory {
+        epoch: updated.epoch,
+        nodes: updated.nodes.iter().map(|node| node.to_info()).collect(),
+        retired_ids: updated.nodes.iter().filter(|node| node.is_retired).map(|node| node.id).collect(),
+    };
+    let node_ids = connect_nodes(session, inventory_file.list_active_nodes()).await?;
     let call_node = async |node_id, body| call_node(session, node_id, body).await;
-    let list_node_ids = async |merged_map: Option<&ClusterMap>| {
-        // The client of a proxy has no map.
-        if let Some(map) = merged_map.filter(|_| session.client.get_map().is_some()) {
-            session.client.merge_map(map.clone());
+    let planner = RecoveryPlanner::inspect_cluster(&call_node, node_ids).await.map_err(anyhow::Error::msg)?;
+    inventory_file.verify_nodes(&planner.get_map().nodes)?;
+    let shard_id = arguments.shard.map(ShardId);
+    let mut decisions = planner.plan_shards(shard_id).await;
+    let fence = planner.build_fence(&inventory, &decisions, rand::random_range(1..=u64::MAX));
+    if let Some(fence) = fence.map_err(anyhow::Error::msg).context("nothing was changed")? {
+        let silent_ids = Vec::from_iter(planner.list_silent_nodes(&inventory).into_iter().map(|(_, id)| id));
+        if !silent_ids.is_empty() {
+            print_notice(format_args!(
+                "Nodes {} do not answer. The recovery loses the writes that only they have.",
+                format_node_ids(&silent_ids)
+            ));
         }
-        // The status also opens the connections, a few at a time.
-        Ok(session.client.get_status().await?.nodes.iter().map(|node| node.id).collect())
-    };
-    let planner =
-        RecoveryPlanner::inspect_cluster(&call_node, list_node_ids).await?.map_err(anyhow::Error::msg)?;
-    let shard_ids = shard_id.map_or_else(|| planner.list_leaderless_shards(), |shard_id| vec![shard_id]);
-    let is_named = shard_id.is_some();
-    let plan_shard = async |shard_id| match planner.plan_shard(shard_id).await {
-        Ok(RecoveryDecision::NoSurvivor) if is_named => (shard_id, planner.plan_empty_shard(shard_id).await),
-        decision => (shard_id, decision),
-    };
-    let decisions =
-        stream::iter(shard_ids).map(plan_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
-    let recovered_shards = if is_named { Vec::new() } else { planner.list_recovered_shards() };
-    Ok(ClusterPlan { decisions, recovered_shards, nodes: planner.get_map().nodes.clone() })
-}
-
-/// Returns `decision`, or the error of a waiver that its plan needs.
-async fn send_waivers(session: &Session, decision: RecoveryDecision) -> Result<RecoveryDecision, String> {
-    let call_node = async |node_id, body| call_node(session, node_id, body).await;
-    if let RecoveryDecision::Recover(plan) = &decision {
-        for (voter_id, lost_id) in plan.list_waivers() {
-            send_waiver(&call_node, voter_id, lost_id).await.map_err(|error| error.to_string())?;
+        if !arguments.dry_run {
+            inventory_file.update(|next| {
+                next.epoch = fence.epoch;
+                next.retire_nodes(&destroyed_ids)
+            })?;
+            let result = planner.store_fence(&fence, decisions, shard_id).await.map_err(anyhow::Error::msg);
+            decisions = result.context("shards may stay stopped until this command is repeated")?;
         }
     }
-    Ok(decision)
+    let recovered_shards = if shard_id.is_some() { Vec::new() } else { planner.list_recovered_shards() };
+    Ok(ClusterPlan { decisions, recovered_shards, nodes: planner.get_map().nodes.clone(), inventory_file })
+}
+
+/// Returns those of `inventory_nodes` that the client can call. Through a proxy, those are the nodes that the proxy knows.
+async fn connect_nodes(session: &Session, inventory_nodes: Vec<NodeInfo>) -> Result<Vec<NodeId>> {
+    let mut node_ids = Vec::from_iter(inventory_nodes.iter().map(|node| node.id));
+    if let Some(known) = session.client.get_map() {
+        // No page of a node's map replaces a registry of this version.
+        let mut map = ClusterMap { version: u64::MAX, nodes: inventory_nodes, ..ClusterMap::clone(&known) };
+        map.insert_nodes(known.nodes.clone());
+        session.client.merge_map(map);
+    }
+    // The status also opens the connections, a few at a time.
+    let callable_ids =
+        BTreeSet::from_iter(session.client.get_status().await?.nodes.iter().map(|node| node.id));
+    node_ids.retain(|id| callable_ids.contains(id));
+    Ok(node_ids)
 }
 
 async fn execute_decision(

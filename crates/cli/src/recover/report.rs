@@ -12,11 +12,13 @@ use crate::status::{format_node_ids, format_shard_id};
 
 const SHARD_LOSS: &str = "\
 May be lost: every write after the stated log index, also if it was acknowledged. Such objects return to an
-earlier version, reappear or disappear, and their request IDs have no outcome. No version is used again.
-The lost nodes must be stopped, not paused or cut off. If one returns, it erases its replicas of these shards.";
+earlier version, reappear or disappear. No version is used again, and all earlier request IDs expire.
+Nodes keep what the recovery supersedes for `zonemeta admin salvage`.
+Records in these ranges may name bytes that were collected or deleted. Check their bytes:";
 const CONTROLLER_LOSS: &str = "\
-May be lost in the controller: bucket creations and deletions, node registrations and operator settings after
-the stated log index. Repeat them. The objects of a lost bucket become unreachable.";
+May be lost in the controller: node registrations, operator settings and garbage holds after the stated log index,
+and the bucket creations and deletions that no node had copied. Repeat them, and see `zonemeta admin holds list`.
+The objects of a lost bucket become unreachable.";
 
 #[derive(Clone, Serialize)]
 pub struct Plan {
@@ -24,6 +26,10 @@ pub struct Plan {
     pub start: Position,
     survivor: NodeId,
     last_log_index: u64,
+    /// The entries up to `last_log_index` whose commit the survivor has not seen.
+    unconfirmed_entry_count: u64,
+    /// The ranges whose records may name collected bytes.
+    unverified_ranges: Vec<String>,
     /// Whether no node has rows of the shard, so that it restarts without any.
     is_empty: bool,
     /// With `is_empty`: the value for `--range` of `zonemeta import`.
@@ -74,7 +80,9 @@ impl Plan {
         Plan {
             survivor,
             start: start.clone(),
-            last_log_index: order.last_entry.1,
+            last_log_index: plan.last_index,
+            unconfirmed_entry_count: plan.last_index.saturating_sub(plan.commit_index),
+            unverified_ranges: plan.ranges.iter().map(format_range).collect(),
             is_empty,
             range: plan.find_empty_range().map(format_range),
             voters: [survivor].into_iter().chain(order.other_voters.iter().map(|&(id, _)| id)).collect(),
@@ -132,7 +140,10 @@ impl ShardReport {
 
     fn format_line(&self) -> String {
         let text = match &self.outcome {
-            Outcome::HasQuorum => "refused, because a quorum is reachable".to_owned(),
+            Outcome::HasQuorum => {
+                "refused, because a quorum is reachable; `zonemeta status` names any node that it waits for"
+                    .to_owned()
+            }
             Outcome::NoSurvivor => "no reachable node has a complete replica".to_owned(),
             Outcome::InParent { parent_id } => {
                 format!("has no replica; its rows are in that of shard {parent_id}")
@@ -181,6 +192,9 @@ pub fn print_reports(session: &Session, mut reports: Vec<ShardReport>) -> Result
         || reports.iter().filter(|report| report.find_plan().is_some()).map(|report| report.shard_id);
     if planned_ids().any(|shard_id| shard_id != ShardId::CONTROLLER) {
         print_line(format_args!("\n{SHARD_LOSS}"))?;
+        let mut ranges =
+            reports.iter().filter_map(ShardReport::find_plan).flat_map(|plan| &plan.unverified_ranges);
+        ranges.try_for_each(|range| print_line(format_args!("  {range}")))?;
     }
     if planned_ids().any(|shard_id| shard_id == ShardId::CONTROLLER) {
         print_line(format_args!("\n{CONTROLLER_LOSS}"))?;

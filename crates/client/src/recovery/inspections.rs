@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use zonemeta_protocol::{
-    ClusterMap, DiskId, NodeId, NodeInspection, ReplicaInspection, ShardDescriptor, ShardId, VoterIdentity,
+    ClusterMap, DiskId, NodeId, NodeInspection, RecoveryFences, ReplicaInspection, ShardDescriptor, ShardId,
+    VoterIdentity,
 };
 
 /// The answers of the nodes that are reachable, for one shard.
@@ -16,9 +17,11 @@ impl NodeInspections {
         replicas.filter(|(_, replica)| replica.is_complete)
     }
 
-    /// Whether the reachable replicas have a leader or can elect one.
-    pub fn has_quorum(&self) -> bool {
-        self.iter_complete_replicas().any(|(_, replica)| replica.is_serving || self.is_electable(replica))
+    /// Whether the reachable replicas that `fences` have not stopped have a leader or can elect one.
+    pub fn has_quorum(&self, fences: &RecoveryFences) -> bool {
+        let mut replicas =
+            self.iter_complete_replicas().filter(|(_, replica)| !fences.is_stopped(&replica.descriptor));
+        replicas.any(|(_, replica)| replica.is_serving || self.is_electable(replica))
     }
 
     fn is_electable(&self, candidate: &ReplicaInspection) -> bool {
@@ -133,18 +136,23 @@ mod tests {
 
     #[test]
     fn find_quorum_only_among_voters_that_can_elect_complete_replica() {
-        assert!(build_inspections(&[(1, Some(5)), (2, Some(9))]).has_quorum());
-        assert!(!build_inspections(&[(1, Some(5)), (4, Some(9))]).has_quorum());
+        assert!(build_inspections(&[(1, Some(5)), (2, Some(9))]).has_quorum(&Default::default()));
+        assert!(!build_inspections(&[(1, Some(5)), (4, Some(9))]).has_quorum(&Default::default()));
         let lacking = || build_inspections(&[(1, Some(5)), (2, None)]);
-        assert!(lacking().has_quorum());
-        assert!(!update_second_node(lacking(), |node| node.disk_id = DiskId(7)).has_quorum());
-        assert!(!update_second_node(lacking(), |node| node.highest_replica_id = 2).has_quorum());
+        assert!(lacking().has_quorum(&Default::default()));
+        assert!(
+            !update_second_node(lacking(), |node| node.disk_id = DiskId(7)).has_quorum(&Default::default())
+        );
+        assert!(
+            !update_second_node(lacking(), |node| node.highest_replica_id = 2)
+                .has_quorum(&Default::default())
+        );
         for (last_index, has_quorum) in [(5, true), (6, false)] {
             let inspections =
                 update_second_node(build_inspections(&[(1, Some(5)), (2, Some(last_index))]), |node| {
                     node.replica.as_mut().unwrap().is_complete = false
                 });
-            assert_eq!(inspections.has_quorum(), has_quorum);
+            assert_eq!(inspections.has_quorum(&Default::default()), has_quorum);
             assert_eq!(inspections.find_survivor().unwrap().0, NodeId(1));
         }
     }
@@ -165,7 +173,7 @@ mod tests {
                         last_entry: (2, 9),
                     });
             }
-            assert_eq!(inspections.has_quorum(), has_quorum);
+            assert_eq!(inspections.has_quorum(&Default::default()), has_quorum);
         }
     }
 

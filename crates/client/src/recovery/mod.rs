@@ -1,5 +1,7 @@
 //! Plans the recovery of shards from a lost quorum, for `zonemeta admin recover` and for the simulator.
 
+mod catalog;
+mod fencing;
 mod inspections;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,17 +9,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::{StreamExt, future, stream};
 use zonemeta_protocol::{
     BucketId, BucketLayout, BucketState, ClusterMap, ControlRequest, Error, ErrorCode, MissedSplit, NodeId,
-    OldRowsOrder, Operation, Position, PositionRange, RecoveryOrder, ReplicaStatus, Reply, RequestBody,
-    ShardDescriptor, ShardId, ShardRequest,
+    OldRowsOrder, Operation, Position, PositionRange, RecoveryEpoch, RecoveryFences, RecoveryOrder,
+    RecoveryState, ReplicaStatus, Reply, RequestBody, ShardDescriptor, ShardId, ShardRequest,
 };
 
+pub use self::fencing::RecoveryInventory;
 use self::inspections::{NodeInspections, list_missed_children};
 use crate::errors::build_protocol_error;
 
 /// Each answer is a whole map.
 const MAX_CONCURRENT_NODE_COUNT: usize = 16;
-/// The client's registry can change while the nodes are being asked.
-const MAX_INSPECTION_COUNT: usize = 3;
+const MAX_CONCURRENT_SHARD_COUNT: usize = 8;
+
+pub type ShardDecision = (ShardId, Result<RecoveryDecision, String>);
 
 pub enum RecoveryDecision {
     HasQuorum,
@@ -28,8 +32,12 @@ pub enum RecoveryDecision {
 pub struct RecoveryPlan {
     pub survivor: NodeId,
     pub start: Position,
+    /// Those of the shard and of its recovered children.
+    pub ranges: Vec<PositionRange>,
+    /// The last entry that is applied, and the last that is known to be committed.
+    pub last_index: u64,
+    pub commit_index: u64,
     pub order: RecoveryOrder,
-    lost_ids: Vec<NodeId>,
     /// Set if `survivor` has only old rows of this shard. `order` then has no replica and no entry.
     old_rows_descriptor: Option<ShardDescriptor>,
     /// See [`OldRowsOrder::is_empty`].
@@ -42,19 +50,15 @@ impl RecoveryPlan {
         self.old_rows_descriptor.as_ref().filter(|_| self.is_empty).map(|descriptor| &descriptor.range)
     }
 
-    /// Returns each new voter with each node that it must waive before the survivor gets its order.
-    ///
-    /// A link between two of the new voters may be suspended, with lost nodes as its arbiters. It would never resume, so
-    /// the voters first stop waiting for those nodes.
-    pub fn list_waivers(&self) -> Vec<(NodeId, NodeId)> {
-        let reachable = self.order.other_voters.iter().filter(|(_, disk_id)| disk_id.is_some());
-        let voter_ids = reachable.map(|&(id, _)| id).chain([self.survivor]);
-        voter_ids.flat_map(|voter_id| self.lost_ids.iter().map(move |&id| (voter_id, id))).collect()
+    /// Returns the shard and its recovered children.
+    pub fn list_shard_ids(&self) -> Vec<ShardId> {
+        let children = self.order.missed_splits.iter().filter(|split| split.is_recovered);
+        [self.order.shard_id].into_iter().chain(children.map(|split| split.child_id)).collect()
     }
 
     /// Returns the request for `survivor` that starts the recovery.
     pub fn build_order_request(&self) -> RequestBody {
-        let other_voters = Some(self.order.other_voters.clone());
+        let other_voters = Some((self.order.epoch, self.order.other_voters.clone()));
         match self.old_rows_descriptor.clone() {
             Some(descriptor) => RequestBody::RecoverOldRows(Box::new(OldRowsOrder {
                 descriptor,
@@ -95,8 +99,12 @@ pub struct RecoveryPlanner<C> {
     served_shards: BTreeSet<(ShardId, u64)>,
     /// The highest end that any replica of each shard has.
     max_ends: BTreeMap<ShardId, Position>,
-    /// The nodes that any replica waits for. They include decommissioned arbiters, which `map` lacks.
-    awaited_ids: BTreeSet<NodeId>,
+    /// Those of all nodes.
+    fences: RecoveryFences,
+    /// The latest that any node knows, and that of the orders after [`RecoveryPlanner::store_fence`].
+    epoch: RecoveryEpoch,
+    /// The highest version of a copy of the catalog, and its node.
+    newest_catalog: (u64, NodeId),
 }
 
 /// What one node knows.
@@ -105,6 +113,7 @@ struct NodeState {
     map: ClusterMap,
     replicas: Vec<ReplicaStatus>,
     live_peer_ids: BTreeSet<NodeId>,
+    recovery: RecoveryState,
 }
 
 fn describe_failure(node_id: NodeId, result: Result<Reply, Error>) -> String {
@@ -140,7 +149,18 @@ async fn fetch_node_state(
     node_id: NodeId,
 ) -> Result<NodeState, String> {
     let map = fetch_whole_map(call_node, node_id).await?;
-    let mut state = NodeState { node_id, map, replicas: Vec::new(), live_peer_ids: BTreeSet::new() };
+    let recovery = match call_node(node_id, RequestBody::GetRecoveryState).await {
+        Ok(Reply::RecoveryState(state)) => *state,
+        Err(error) if error.code == ErrorCode::InvalidArgument => {
+            return Err(format!(
+                "node {node_id}, or the proxy if --endpoint is one, runs an earlier release, which cannot stop a shard \
+                 for its recovery ({error}). Restart it with this release, and repeat the command"
+            ));
+        }
+        result => return Err(describe_failure(node_id, result)),
+    };
+    let mut state =
+        NodeState { node_id, map, recovery, replicas: Vec::new(), live_peer_ids: BTreeSet::new() };
     for worker_index in 0.. {
         match call_node(node_id, RequestBody::GetReplicas { worker_index }).await {
             Ok(Reply::Replicas { worker_count, replicas, peers }) => {
@@ -159,67 +179,40 @@ async fn fetch_node_state(
 }
 
 impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C> {
-    /// Connects to the nodes that `list_node_ids` returns, and merges their maps. Repeats that if the client has dropped a
-    /// node meanwhile, or if the list lacks a node of the merged map, which may have a quorum. `list_node_ids` then gets
-    /// that map.
-    pub async fn inspect_cluster(
-        call_node: C,
-        list_node_ids: impl AsyncFn(Option<&ClusterMap>) -> Result<Vec<NodeId>, Error>,
-    ) -> Result<Result<RecoveryPlanner<C>, String>, Error>
-    where
-        C: Clone,
-    {
-        let (mut node_ids, mut problem) = (list_node_ids(None).await?, String::new());
-        for _ in 0..MAX_INSPECTION_COUNT {
-            let mut planner = match Self::connect_nodes(call_node.clone(), node_ids.clone()).await {
-                Ok(planner) => planner,
-                Err(error) => {
-                    let previous_ids = std::mem::replace(&mut node_ids, list_node_ids(None).await?);
-                    if previous_ids == node_ids {
-                        return Err(error);
-                    }
-                    problem = error.to_string();
-                    continue;
-                }
-            };
-            if let Err(message) = planner.merge_maps().await {
-                return Ok(Err(message));
-            }
-            let Some(node) = planner.map.nodes.iter().find(|node| !node_ids.contains(&node.id)) else {
-                return Ok(Ok(planner));
-            };
-            problem = format!(
-                "node {} at {:?} may have replicas, but the endpoint does not know it; repeat the command, with another \
-                 node as --endpoint",
-                node.id, node.address
-            );
-            node_ids = list_node_ids(Some(&planner.map)).await?;
-        }
-        Ok(Err(problem))
-    }
-
-    /// Finds those of `node_ids` that answer. The timeout of `call_node` decides when a node counts as lost.
-    pub async fn connect_nodes(call_node: C, node_ids: Vec<NodeId>) -> Result<RecoveryPlanner<C>, Error> {
-        let mut planner = RecoveryPlanner {
+    fn new(call_node: C, node_ids: Vec<NodeId>) -> RecoveryPlanner<C> {
+        let (map, known_ids, served_shards, max_ends, fences, epoch, newest_catalog) = Default::default();
+        RecoveryPlanner {
             call_node,
             node_ids,
-            map: ClusterMap::default(),
-            known_ids: BTreeMap::new(),
-            served_shards: BTreeSet::new(),
-            max_ends: BTreeMap::new(),
-            awaited_ids: BTreeSet::new(),
-        };
-        planner.node_ids = planner.inspect_nodes(ShardId::CONTROLLER).await?.0.into_keys().collect();
-        Ok(planner)
+            map,
+            known_ids,
+            served_shards,
+            max_ends,
+            fences,
+            epoch,
+            newest_catalog,
+        }
     }
 
-    /// Call before planning. Fails unless every node that has not answered is down for its peers too.
-    pub async fn merge_maps(&mut self) -> Result<(), String> {
+    /// Merges the maps of those of `node_ids` that answer within the timeout of `call_node`.
+    pub async fn inspect_cluster(call_node: C, node_ids: Vec<NodeId>) -> Result<RecoveryPlanner<C>, String> {
+        let mut planner = RecoveryPlanner::new(call_node, node_ids);
+        let inspections =
+            planner.inspect_nodes(ShardId::CONTROLLER).await.map_err(|error| error.to_string())?;
+        planner.node_ids = inspections.0.into_keys().collect();
+        planner.merge_maps().await.map(|()| planner)
+    }
+
+    /// Fails unless every node that has not answered is down for its peers too.
+    async fn merge_maps(&mut self) -> Result<(), String> {
         let states = stream::iter(&self.node_ids).map(|&node_id| fetch_node_state(&self.call_node, node_id));
         let (mut states, mut live_ids) = (states.buffered(MAX_CONCURRENT_NODE_COUNT), BTreeSet::new());
-        while let Some(NodeState { node_id, map, replicas, live_peer_ids }) =
+        while let Some(NodeState { node_id, map, replicas, live_peer_ids, recovery }) =
             states.next().await.transpose()?
         {
+            recovery.fences.iter_fences().for_each(|fence| self.fences.insert_fence(fence.clone()));
+            self.epoch = self.epoch.max(recovery.highest_epoch);
+            self.newest_catalog = self.newest_catalog.max((recovery.catalog_version, node_id));
             self.known_ids.insert(node_id, map.nodes.iter().map(|node| node.id).collect());
             if self.map.shards.is_empty() {
                 self.map = map.clone();
@@ -233,8 +226,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             }
             self.map.merge_descriptor(map.controller);
             self.map.merge_descriptors(map.shards);
-            for ReplicaStatus { descriptor, is_serving, awaited_nodes, .. } in replicas {
-                self.awaited_ids.extend(awaited_nodes);
+            for ReplicaStatus { descriptor, is_serving, .. } in replicas {
                 self.served_shards.extend(is_serving.then_some((descriptor.id, descriptor.get_era())));
                 let max_end = self.max_ends.entry(descriptor.id).or_default();
                 *max_end = descriptor.range.end.clone().max(max_end.clone());
@@ -253,21 +245,33 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         &self.map
     }
 
-    pub fn list_leaderless_shards(&self) -> Vec<ShardId> {
-        let shards = self.map.iter_groups().map(|shard| (shard.id, shard.get_era()));
-        shards.filter(|shard| !self.served_shards.contains(shard)).map(|(id, _)| id).collect()
+    fn is_served(&self, shard: &ShardDescriptor) -> bool {
+        self.served_shards.contains(&(shard.id, shard.get_era())) && !self.fences.is_stopped(shard)
+    }
+
+    /// Plans `shard_id`, which restarts without rows if no node has any, or else every shard without a leader.
+    pub async fn plan_shards(&self, shard_id: Option<ShardId>) -> Vec<ShardDecision> {
+        if let Some(shard_id) = shard_id {
+            return match self.plan_shard(shard_id).await {
+                Ok(RecoveryDecision::NoSurvivor) => vec![(shard_id, self.plan_empty_shard(shard_id).await)],
+                decision => vec![(shard_id, decision)],
+            };
+        }
+        let shards = stream::iter(self.map.iter_groups().filter(|shard| !self.is_served(shard)));
+        let decisions = shards.map(async |shard| (shard.id, self.plan_shard(shard.id).await));
+        decisions.buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await
     }
 
     /// Returns the start of each shard that has a leader and was recovered at any time.
     pub fn list_recovered_shards(&self) -> Vec<(ShardId, Position)> {
         let shards = self.map.iter_groups().filter(|shard| shard.get_era() > 0);
-        let shards = shards.filter(|shard| self.served_shards.contains(&(shard.id, shard.get_era())));
+        let shards = shards.filter(|shard| self.is_served(shard));
         shards.map(|shard| (shard.id, shard.range.start.clone())).collect()
     }
 
-    pub async fn plan_shard(&self, shard_id: ShardId) -> Result<RecoveryDecision, String> {
+    async fn plan_shard(&self, shard_id: ShardId) -> Result<RecoveryDecision, String> {
         let inspections = self.inspect_shard(shard_id).await?;
-        if inspections.has_quorum() {
+        if inspections.has_quorum(&self.fences) {
             return Ok(RecoveryDecision::HasQuorum);
         }
         let Some((survivor, replica)) = inspections.find_survivor() else {
@@ -281,7 +285,12 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             ));
         }
         let mut plan = self.build_plan(&inspections, survivor, mapped)?;
+        (plan.last_index, plan.commit_index) =
+            (replica.last_entry.1 - replica.failed_proposal_count, replica.commit_index);
         let order = &mut plan.order;
+        if shard_id == ShardId::CONTROLLER {
+            order.catalog_entries = self.fetch_later_entries(replica.catalog_version).await?;
+        }
         (order.replica_id, order.last_entry) = (replica.replica_id, replica.last_entry);
         // Up to here, the survivor of a child has newer rows, also for the splits that it has missed itself.
         let mut covered_end = start.clone();
@@ -295,7 +304,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
                 is_recovered: start >= covered_end,
                 start,
             });
-            order.generation = order.generation.max(child.generation);
+            plan.ranges.extend((child.range.start >= covered_end).then(|| child.range.clone()));
         }
         Ok(RecoveryDecision::Recover(plan))
     }
@@ -337,7 +346,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
     }
 
     /// Plans the restart without rows of an object shard, if every registered node confirms that it has none.
-    pub async fn plan_empty_shard(&self, shard_id: ShardId) -> Result<RecoveryDecision, String> {
+    async fn plan_empty_shard(&self, shard_id: ShardId) -> Result<RecoveryDecision, String> {
         // The nodes and the era of a shard of generation 0 are unknown.
         let descriptor = self.map.shards.iter().find(|shard| shard.id == shard_id && shard.generation > 0);
         let Some(descriptor) = descriptor else { return Ok(RecoveryDecision::NoSurvivor) };
@@ -385,24 +394,23 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             shard_id: mapped.id,
             replica_id: 0,
             last_entry: (0, 0),
-            inspected_nodes: self.node_ids.clone(),
+            epoch: self.epoch,
             other_voters: inspections.choose_other_voters(
                 &ClusterMap { nodes, ..ClusterMap::default() },
                 survivor,
                 mapped,
             )?,
-            generation: mapped.generation,
             missed_splits: Vec::new(),
+            catalog_entries: Vec::new(),
         };
-        let mut node_ids = self.awaited_ids.clone();
-        node_ids.extend(self.map.nodes.iter().map(|node| node.id));
-        let lost_ids = node_ids.into_iter().filter(|id| !inspections.0.contains_key(id)).collect();
         let start = mapped.range.start.clone();
         Ok(Box::new(RecoveryPlan {
             survivor,
             start,
             order,
-            lost_ids,
+            ranges: Vec::from_iter((mapped.id != ShardId::CONTROLLER).then(|| mapped.range.clone())),
+            last_index: 0,
+            commit_index: 0,
             old_rows_descriptor: None,
             is_empty: false,
         }))
@@ -438,17 +446,19 @@ fn require_answers(
     live_ids: impl IntoIterator<Item = NodeId>,
     has_answered: impl Fn(&NodeId) -> bool,
 ) -> Result<(), String> {
-    let missing_ids =
-        Vec::from_iter(live_ids.into_iter().filter(|id| !has_answered(id)).map(|id| id.to_string()));
+    let missing_ids = format_node_ids(live_ids.into_iter().filter(|id| !has_answered(id)));
     if missing_ids.is_empty() {
         return Ok(());
     }
     Err(format!(
-        "nodes {} are running, but did not answer this command; stop any that is decommissioned, or repeat it from a \
+        "nodes {missing_ids} are running, but did not answer this command; stop any that is decommissioned or destroyed, or repeat it from a \
          host that reaches them, with a longer --timeout, or after `admin add-node` if the controller has lost their \
-         registration",
-        missing_ids.join(",")
+         registration"
     ))
+}
+
+fn format_node_ids(node_ids: impl Iterator<Item = NodeId>) -> String {
+    Vec::from_iter(node_ids.map(|id| id.to_string())).join(",")
 }
 
 /// Returns an operation without effect, which succeeds only once the shard's reconciliation has ended. For the
@@ -487,7 +497,7 @@ mod tests {
         }
     }
 
-    /// Node N has `replicas[N - 1]`, and every map has only shard 1. Each replica waits for node 9.
+    /// Node N has `replicas[N - 1]`, and every map has only shard 1.
     fn plan_recovery(replicas: &[ShardDescriptor; 3], shard_id: u64) -> Box<RecoveryPlan> {
         let nodes =
             [1, 2, 3].map(|id| NodeInfo { id: NodeId(id), zone: id.to_string(), address: String::new() });
@@ -499,6 +509,7 @@ mod tests {
         let call_node = async |node_id: NodeId, body| {
             let descriptor = replicas[usize::from(node_id.0) - 1].clone();
             Ok(match body {
+                RequestBody::GetRecoveryState => Reply::RecoveryState(Box::default()),
                 RequestBody::GetMap { .. } => Reply::Map(map.clone().into()),
                 RequestBody::InspectReplica { shard_id } => {
                     let replica = ReplicaInspection { descriptor, is_complete: true, ..Default::default() };
@@ -506,19 +517,14 @@ mod tests {
                     Reply::Inspection(NodeInspection { replica, ..Default::default() }.into())
                 }
                 _ => {
-                    let replicas = vec![ReplicaStatus {
-                        descriptor,
-                        awaited_nodes: vec![NodeId(9)],
-                        ..Default::default()
-                    }];
+                    let replicas = vec![ReplicaStatus { descriptor, ..Default::default() }];
                     Reply::Replicas { worker_count: 1, replicas, peers: Box::default() }
                 }
             })
         };
         let plan_shard = async {
-            let mut planner =
-                RecoveryPlanner::connect_nodes(call_node, [1, 2, 3].map(NodeId).into()).await.unwrap();
-            planner.merge_maps().await.unwrap();
+            let planner =
+                RecoveryPlanner::inspect_cluster(call_node, [1, 2, 3].map(NodeId).into()).await.unwrap();
             planner.plan_shard(ShardId(shard_id)).await.unwrap()
         };
         let Some(RecoveryDecision::Recover(plan)) = plan_shard.now_or_never() else {
@@ -531,15 +537,6 @@ mod tests {
     fn plan_missed_splits(replicas: &[ShardDescriptor; 3], shard_id: u64) -> Vec<(u64, bool)> {
         let plan = plan_recovery(replicas, shard_id);
         plan.order.missed_splits.iter().map(|split| (split.child_id.0, split.is_recovered)).collect()
-    }
-
-    #[test]
-    fn waive_awaited_arbiter_that_the_map_lacks() {
-        let replicas =
-            [build_descriptor(1, 1, None), build_descriptor(2, 2, Some(5)), build_descriptor(3, 4, Some(4))];
-        let mut waivers = plan_recovery(&replicas, 1).list_waivers();
-        waivers.sort_unstable();
-        assert_eq!(waivers, [1, 2, 3].map(|id| (NodeId(id), NodeId(9))));
     }
 
     #[test]
@@ -560,6 +557,7 @@ mod tests {
             let descriptor = build_descriptor(1, 1, None);
             Ok(match body {
                 _ if node_id.0 == 2 => return Err(Error::new(ErrorCode::RetryLater, "node 2 is down")),
+                RequestBody::GetRecoveryState => Reply::RecoveryState(Box::default()),
                 RequestBody::GetMap { .. } => Reply::Map(
                     ClusterMap { nodes: nodes.collect(), shards: vec![descriptor], ..Default::default() }
                         .into(),
@@ -574,8 +572,7 @@ mod tests {
         };
         let plan_shard = async {
             let node_ids = [1, 2, 3, 5].map(NodeId).into();
-            let mut planner = RecoveryPlanner::connect_nodes(call_node, node_ids).await.unwrap();
-            planner.merge_maps().await.unwrap();
+            let planner = RecoveryPlanner::inspect_cluster(call_node, node_ids).await.unwrap();
             planner.plan_shard(ShardId(1)).await.unwrap()
         };
         let Some(RecoveryDecision::Recover(plan)) = plan_shard.now_or_never() else {
@@ -584,44 +581,10 @@ mod tests {
         assert_eq!(Vec::from_iter(plan.order.other_voters.iter().map(|(id, _)| id.0)), [3, 2]);
     }
 
-    /// The maps have nodes 1 to 3, and the client cannot call any other. Its registry goes through `registries`.
-    fn inspections_changing_registry(registries: &[&[u16]]) -> Result<Vec<NodeId>, String> {
-        let nodes =
-            [1, 2, 3].map(|id| NodeInfo { id: NodeId(id), zone: id.to_string(), address: String::new() });
-        let map = ClusterMap {
-            nodes: nodes.into(),
-            shards: vec![build_descriptor(1, 1, None)],
-            ..Default::default()
-        };
-        let call_node = async |node_id: NodeId, body| match body {
-            _ if node_id.0 > 3 => Err(Error::invalid_argument("no node is known")),
-            RequestBody::GetMap { .. } => Ok(Reply::Map(map.clone().into())),
-            RequestBody::InspectReplica { .. } => Ok(Reply::Inspection(Box::default())),
-            _ => Ok(Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers: Box::default() }),
-        };
-        let call_count = std::cell::Cell::new(0);
-        let list_node_ids = async |_: Option<&ClusterMap>| {
-            let index = call_count.replace(call_count.get() + 1).min(registries.len() - 1);
-            Ok(registries[index].iter().copied().map(NodeId).collect())
-        };
-        let result = RecoveryPlanner::inspect_cluster(&call_node, list_node_ids).now_or_never().unwrap();
-        Ok(result.map_err(|error| error.message)??.node_ids)
-    }
-
-    #[test]
-    fn repeat_inspections_until_it_has_asked_the_nodes_of_the_latest_map() {
-        let expected = Ok([1, 2, 3].map(NodeId).into());
-        assert_eq!(inspections_changing_registry(&[&[1, 2, 3, 4], &[1, 2, 3]]), expected);
-        assert_eq!(inspections_changing_registry(&[&[1, 2], &[1, 2, 3]]), expected);
-        assert!(inspections_changing_registry(&[&[1, 2]]).unwrap_err().starts_with("node 3 at"));
-        assert_eq!(inspections_changing_registry(&[&[1, 2, 3, 4]]).unwrap_err(), "no node is known");
-    }
-
     /// Nodes 4 and 5 replaced nodes 2 and 3 while node 1 was down, and have not contacted it since. Nodes 2 and 3 run with
-    /// empty disks. journal/recover-ignores-unknown-nodes.md describes this limit.
+    /// empty disks.
     #[test]
-    #[should_panic(expected = "the plan overrides the quorum on nodes 4 and 5")]
-    fn known_issue_override_quorum_on_nodes_that_no_survivor_knows() {
+    fn override_no_quorum_on_nodes_that_no_survivor_knows() {
         let call_node = async |NodeId(node_id), body| {
             let is_serving = node_id > 3;
             let (generation, ids) = if is_serving { (3, [1, 4, 5]) } else { (1, [1, 2, 3]) };
@@ -633,6 +596,7 @@ mod tests {
                 RequestBody::InspectReplica { .. } if [2, 3].contains(&node_id) => {
                     Reply::Inspection(Box::default())
                 }
+                RequestBody::GetRecoveryState => Reply::RecoveryState(Box::default()),
                 RequestBody::GetMap { .. } => Reply::Map(
                     ClusterMap {
                         version: generation,
@@ -650,22 +614,26 @@ mod tests {
                 _ => Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers: Box::default() },
             })
         };
-        let plan_shard = async |node_ids: &[u16]| {
-            let list_node_ids =
-                async |_: Option<&ClusterMap>| Ok(node_ids.iter().copied().map(NodeId).collect());
-            let planner = RecoveryPlanner::inspect_cluster(&call_node, list_node_ids).await.unwrap()?;
-            planner.plan_shard(ShardId(1)).await
+        let nodes = [(1, "1"), (2, "2"), (3, "3"), (4, "2"), (5, "3")].map(|(id, zone)| NodeInfo {
+            id: NodeId(id),
+            zone: zone.into(),
+            address: String::new(),
+        });
+        let build_fence = |node_ids: &[u16], retired_ids: &[u16]| {
+            let retired_ids = retired_ids.iter().copied().map(NodeId).collect();
+            let inventory = RecoveryInventory { epoch: RecoveryEpoch(6), nodes: nodes.to_vec(), retired_ids };
+            let planner =
+                RecoveryPlanner::inspect_cluster(&call_node, node_ids.iter().copied().map(NodeId).collect());
+            let planner = planner.now_or_never().unwrap().unwrap();
+            planner.build_fence(&inventory, &planner.plan_shards(Some(ShardId(1))).now_or_never().unwrap(), 1)
         };
-        let decision = plan_shard(&[1, 2, 3, 4, 5]).now_or_never().unwrap();
-        assert!(
-            matches!(decision, Ok(RecoveryDecision::HasQuorum)),
-            "expected a quorum with all nodes known"
-        );
-        let decision = plan_shard(&[1, 2, 3]).now_or_never().unwrap();
-        assert!(
-            !matches!(decision, Ok(RecoveryDecision::Recover(_))),
-            "the plan overrides the quorum on nodes 4 and 5"
-        );
+        assert_eq!(build_fence(&[1, 2, 3, 4, 5], &[]), Ok(None));
+        let error = build_fence(&[1, 2, 3], &[]).expect_err("the plan overrides the quorum on nodes 4 and 5");
+        assert!(error.starts_with(r#"nodes 4 of zone "2" and 5 of zone "3" do not answer"#), "{error}");
+        assert!(build_fence(&[1, 2, 3], &[3, 4]).unwrap_err().contains("3, which answers"));
+        let fence = build_fence(&[1, 2, 3], &[4]).unwrap().unwrap();
+        assert_eq!((fence.epoch, &fence.destroyed_nodes), (RecoveryEpoch(7), &[NodeId(4)].into()));
+        assert_eq!((fence.has_controller, fence.ranges), (false, vec![build_descriptor(1, 1, None).range]));
     }
 
     #[test]

@@ -25,16 +25,21 @@ fn build_added_rows(
 }
 
 impl Worker {
-    pub(super) fn inspect_replica(&mut self, shard_id: ShardId) -> Result<Reply, Rejection> {
+    pub(super) fn inspect_replica(&self, shard_id: ShardId) -> Result<Reply, Rejection> {
         let replica = self.shards.get(&shard_id).map(|shard| &shard.replica);
         // The node has the replica, but a split, a migration or a recovery has yet to start it.
         if replica.is_none() && self.context.claims.has_claim(shard_id) {
             return Err(RETRY_REJECTION);
         }
-        // The answer arrives before the order, which a follower refuses while it has a leader.
-        replica.inspect(|replica| replica.check_bound_leader(&mut self.context));
         let standby = self.find_node_standby(shard_id);
-        Ok(Reply::Inspection(Box::new(Replica::inspect_node(&self.context, shard_id, replica, standby))))
+        let mut inspection = Replica::inspect_node(&self.context, shard_id, replica, standby);
+        if let (ShardId::CONTROLLER, Some(replica), Some(inspected)) =
+            (shard_id, replica, &mut inspection.replica)
+        {
+            inspected.catalog_version =
+                zonemeta_controller::read_catalog_version(replica.get_machine_state());
+        }
+        Ok(Reply::Inspection(Box::new(inspection)))
     }
 
     pub fn has_old_rows(&self) -> bool {
@@ -60,16 +65,14 @@ impl Worker {
         tracing::warn!(shard_id = order.shard_id.0, ?order.last_entry, "recovering a shard without its quorum");
         let mut shard = self.take_shard(order.shard_id).expect("the check has found the shard");
         let replica = &mut shard.replica;
-        replica.apply_whole_log(&mut self.context)?;
-        let (state, era_count) = (replica.get_machine_state(), replica.count_skipped_eras(order));
-        let wall_ms = Some(self.context.now.wall_ms);
-        let machine_state = match order.shard_id {
-            ShardId::CONTROLLER => zonemeta_controller::skip_lost_values(state, era_count, wall_ms)?,
-            _ => zonemeta_objects::skip_lost_values(state, era_count)?,
-        };
-        let added_rows = build_added_rows(&self.context, replica, order)?;
-        let replicas =
-            replica.write_recovered_replicas(&self.context, order, machine_state.into(), added_rows)?;
+        replica.apply_surviving_entries(&mut self.context)?;
+        let mut added_rows = build_added_rows(&self.context, replica, order)?;
+        let mut machine_state = replica.get_machine_state().clone();
+        if order.shard_id == ShardId::CONTROLLER {
+            zonemeta_controller::write_later_entries(&machine_state, &order.catalog_entries, &mut added_rows);
+            machine_state = zonemeta_controller::recover_machine_state(&machine_state, order.epoch)?.into();
+        }
+        let replicas = replica.write_recovered_replicas(&self.context, order, machine_state, added_rows)?;
         shard.close(&mut self.effect_buffer);
         Ok(Ok(self.start_recovered_replicas(replicas)))
     }
@@ -95,15 +98,19 @@ impl Worker {
                 return refusal;
             }
         }
-        let Some(other_voters) = &order.other_voters else { return Ok(Ok(Reply::Done)) };
-        if let Err(reason) = Replica::check_recovery_zones(context, descriptor, other_voters) {
+        let Some(target @ (epoch, other_voters)) = &order.other_voters else { return Ok(Ok(Reply::Done)) };
+        if let Err(reason) = Replica::check_fence(context, descriptor, *epoch)
+            .and_then(|()| Replica::check_recovery_zones(context, descriptor, other_voters))
+        {
             return Ok(Err(Rejection::InvalidArgument(reason)));
         }
+        // The entries of a tail do not follow these rows, but may be the only copy of acknowledged writes.
+        if !self.retain_replica(descriptor.id) {
+            return Ok(Err(RETRY_REJECTION));
+        }
+        let (context, local) = (&self.context, self.shards.get(&descriptor.id).map(|shard| &shard.replica));
         let machine_state =
             if order.is_empty { zonemeta_objects::build_state_without_rows().into() } else { machine_state };
-        // The era of the rows is unknown.
-        let machine_state =
-            zonemeta_objects::skip_lost_values(&machine_state, descriptor.get_era() + 1)?.into();
         let mut builder = WriteBatchBuilder::default();
         // Rows from before the split lack those that it adds for the child.
         if local.is_none_or(|replica| replica.get_applied_index() == 0) {
@@ -115,7 +122,7 @@ impl Worker {
             }
         }
         let replica =
-            Replica::write_replica_of_old_rows(context, local, order, other_voters, machine_state, builder)?;
+            Replica::write_replica_of_old_rows(context, local, order, target, machine_state, builder)?;
         let Some(replica) = replica else { return refusal };
         tracing::warn!(
             shard_id = descriptor.id.0,

@@ -98,6 +98,8 @@ impl Worker {
                 Err(Rejection::InvalidArgument("the node belongs to a cluster".into()))
             }
             RequestBody::GetClusterVersion => Ok(Reply::ClusterVersion(self.context.cluster_version)),
+            RequestBody::GetRecoveryState => Ok(Reply::RecoveryState(Box::new(self.get_recovery_state()))),
+            RequestBody::StoreRecoveryFence(fence) => self.store_recovery_fence(*fence),
             RequestBody::AnnounceNodes(nodes) => self.insert_announced_nodes(nodes),
             RequestBody::RecoverOldRows(order) => self.recover_old_rows(&order)?,
             RequestBody::ExchangeRegistry(registry) => self.exchange_registry(registry),

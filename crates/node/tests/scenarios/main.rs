@@ -24,6 +24,7 @@ mod moves;
 mod preference;
 mod quorum_recovery;
 mod readiness;
+mod recovery_fences;
 mod relay;
 mod removal;
 mod replacement;

@@ -1,8 +1,8 @@
 //! The explicit recovery of a shard that has lost two voters.
 
 use zonemeta_protocol::{
-    BucketId, CatalogSummary, ClusterMap, ControlRequest, Directives, ERA_SHIFT, MIN_RECOVERY_SILENCE,
-    MapDelta, MissedSplit, NodeId, NodeInfo, NodeInspection, OldRowsOrder, Position, Reconciliation,
+    BucketId, CatalogSummary, ClusterMap, ControlRequest, Directives, ERA_SHIFT, MapDelta, MissedSplit,
+    NodeId, NodeInspection, OldRowsOrder, Position, Reconciliation, RecoveryEpoch, RecoveryFence,
     RecoveryOrder, Rejection, ReplicaMove, Reply, RequestBody, ShardChange, ShardDescriptor, ShardId,
     ShardRequest, WriteOutcome,
 };
@@ -19,27 +19,78 @@ fn inspect_node(cluster: &mut Cluster, node_id: NodeId, shard_id: ShardId) -> No
     }
 }
 
-/// The first of `nodes` is the survivor.
+/// Repeats `body` while the node answers that it should be retried.
+pub fn call_until_accepted(
+    cluster: &mut Cluster,
+    node_id: NodeId,
+    body: RequestBody,
+) -> Result<Reply, Rejection> {
+    for _ in 0..100 {
+        match cluster.call_worker(node_id, body.clone()) {
+            Err(Rejection::Overloaded { .. }) => cluster.run_for(20 * MILLISECOND),
+            result => return result,
+        }
+    }
+    panic!("node {node_id} keeps postponing {body:?}")
+}
+
+/// Covers the range of the replica on `node_id`, or else that in the map. The epoch grows with the time, like an inventory's.
+pub fn build_fence(cluster: &mut Cluster, shard_id: ShardId, node_id: NodeId) -> RecoveryFence {
+    let epoch = RecoveryEpoch(4 + cluster.time.as_secs() as u8);
+    let mut fence =
+        RecoveryFence { epoch, command_id: cluster.time.as_micros() as u64, ..Default::default() };
+    let mapped = cluster.get_map().iter_groups().find(|group| group.id == shard_id).cloned();
+    fence.add_shard(
+        &cluster.find_replica(node_id, shard_id).map(|replica| replica.descriptor).or(mapped).unwrap(),
+    );
+    fence
+}
+
+#[track_caller]
+pub fn store_fence(cluster: &mut Cluster, fence: &RecoveryFence, node_ids: &[NodeId]) {
+    let body = RequestBody::StoreRecoveryFence(Box::new(fence.clone()));
+    node_ids.iter().for_each(|&node_id| _ = cluster.submit_body(node_id, body.clone()));
+    for &node_id in node_ids {
+        assert_eq!(call_until_accepted(cluster, node_id, body.clone()), Ok(Reply::Done));
+    }
+}
+
+/// Stops the shard on those of `nodes` that run. The first is the survivor.
+pub fn stop_shard(cluster: &mut Cluster, shard_id: ShardId, nodes: &[NodeId]) -> RecoveryEpoch {
+    let fence = build_fence(cluster, shard_id, nodes[0]);
+    let running_ids = Vec::from_iter(nodes.iter().copied().filter(|&id| cluster[id].get_node().is_some()));
+    store_fence(cluster, &fence, &running_ids);
+    fence.epoch
+}
+
+/// Calls [`stop_shard`] first.
 fn build_order(cluster: &mut Cluster, shard_id: ShardId, nodes: [NodeId; 3]) -> RecoveryOrder {
     cluster.run_for(2 * SECOND);
+    let epoch = stop_shard(cluster, shard_id, &nodes);
+    build_order_of_epoch(cluster, shard_id, nodes, epoch)
+}
+
+fn build_order_of_epoch(
+    cluster: &mut Cluster,
+    shard_id: ShardId,
+    nodes: [NodeId; 3],
+    epoch: RecoveryEpoch,
+) -> RecoveryOrder {
     let replica = inspect_node(cluster, nodes[0], shard_id).replica.unwrap();
-    let inspected_nodes: Vec<NodeId> =
-        nodes.into_iter().filter(|&id| cluster[id].get_node().is_some()).collect();
-    let find_disk =
-        |&id| (id, inspected_nodes.contains(&id).then(|| inspect_node(cluster, id, shard_id).disk_id));
+    let find_disk = |&id: &NodeId| (id, cluster[id].get_node().map(|node| node.disk.get_disk_id()));
     RecoveryOrder {
         shard_id,
         replica_id: replica.replica_id,
         last_entry: replica.last_entry,
         other_voters: nodes[1..].iter().map(find_disk).collect(),
-        inspected_nodes,
-        generation: replica.descriptor.generation,
+        epoch,
         missed_splits: Vec::new(),
+        catalog_entries: Vec::new(),
     }
 }
 
 fn send_order(cluster: &mut Cluster, survivor: NodeId, order: RecoveryOrder) -> Result<Reply, Rejection> {
-    cluster.call_worker(survivor, RequestBody::RecoverReplica(Box::new(order)))
+    call_until_accepted(cluster, survivor, RequestBody::RecoverReplica(Box::new(order)))
 }
 
 #[track_caller]
@@ -49,7 +100,8 @@ fn recover_shard(cluster: &mut Cluster, shard_id: ShardId, nodes: [NodeId; 3]) {
 }
 
 /// The write is not recorded as one that must survive.
-fn put_version(cluster: &mut Cluster, shard_id: ShardId, key: &str) -> u64 {
+pub fn put_version(cluster: &mut Cluster, shard_id: ShardId, key: &str) -> u64 {
+    cluster.wait_for_reconciliation(shard_id, cluster.build_get(SHARD, key));
     let write = cluster.build_put(SHARD, key, 9);
     match cluster.call_leader(shard_id, ShardRequest::Write(write)) {
         Ok(Reply::Outcome(WriteOutcome::Committed { version, .. })) => version,
@@ -212,188 +264,6 @@ fn recover_from_extra_copy_and_fence_earlier_quorum_when_it_returns() {
     cluster.assert_shard_recovery(SHARD);
 }
 
-/// Loses two voters by `stop_nodes`, and recovers the shard onto added nodes. Returns the former voters, then the
-/// survivor.
-fn recover_without_two_voters(stop_nodes: impl FnOnce(&mut Cluster, [NodeId; 2])) -> (Cluster, [NodeId; 3]) {
-    let (mut cluster, nodes @ [leader, successor, third]) = Cluster::start();
-    let added = [leader, successor].map(|node_id| cluster.add_node(node_id));
-    cluster.put_values(SHARD, 5, 1);
-    cluster.run_for(SECOND);
-    // A node stores its map when the registry changes.
-    let mut registry = ClusterMap::clone(&cluster.get_map());
-    registry.version += 1;
-    registry.nodes.push(NodeInfo { id: NodeId(6), ..registry.nodes[0].clone() });
-    for node_id in NODE_IDS {
-        cluster.call_worker(node_id, RequestBody::ExchangeRegistry(registry.clone().into())).unwrap();
-    }
-    cluster.add_node(NODE_IDS[0]);
-    stop_nodes(&mut cluster, [leader, successor]);
-    cluster.run_for(MIN_RECOVERY_SILENCE);
-    let inspected_nodes = vec![third];
-    let order =
-        RecoveryOrder { inspected_nodes, ..build_order(&mut cluster, SHARD, [third, added[0], added[1]]) };
-    assert_eq!(send_order(&mut cluster, third, order), Ok(Reply::RecoveryStarted));
-    cluster.wait_for_failover(SHARD, leader);
-    cluster.put_values(SHARD, 5, 2);
-    cluster.run_for(SECOND);
-    (cluster, nodes)
-}
-
-/// The harness fails if one of `former_voters` holds a lease at any time.
-#[track_caller]
-fn assert_fenced(cluster: &mut Cluster, former_voters: [NodeId; 2], shard_id: ShardId) {
-    cluster.assert_throughout(3 * SECOND, "no former voter serves", |cluster| {
-        former_voters.iter().filter_map(|&id| cluster.find_replica(id, shard_id)).all(|r| !r.is_serving)
-    });
-    assert_eq!(former_voters.map(|node_id| cluster.find_replica(node_id, shard_id)), [None, None]);
-    cluster.assert_acknowledged_values();
-}
-
-#[test]
-fn fence_former_voters_that_restart_while_survivor_is_down() {
-    let (mut cluster, [leader, successor, third]) =
-        recover_without_two_voters(|cluster, lost| lost.into_iter().for_each(|id| cluster[id].power_off()));
-    cluster[third].power_off();
-    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].power_on());
-    assert_fenced(&mut cluster, [leader, successor], SHARD);
-}
-
-#[test]
-fn fence_former_voters_that_resume_from_pause() {
-    let (mut cluster, [leader, successor, third]) = recover_without_two_voters(|cluster, lost| {
-        lost.into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = true)
-    });
-    cluster[third].power_off();
-    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = false);
-    assert_fenced(&mut cluster, [leader, successor], SHARD);
-}
-
-#[test]
-fn fence_former_voters_whose_isolation_ends() {
-    let (mut cluster, [leader, successor, third]) = recover_without_two_voters(|cluster, lost| {
-        lost.into_iter().for_each(|node_id| _ = cluster.network.isolate_node(node_id))
-    });
-    cluster[third].power_off();
-    cluster.network.remove_all_rules();
-    assert_fenced(&mut cluster, [leader, successor], SHARD);
-}
-
-/// Lets `former_voters` reach only each other for longer than any timeout.
-#[track_caller]
-fn assert_wait_for_survivor(cluster: &mut Cluster, former_voters: [NodeId; 2], survivor: NodeId) {
-    cluster.network.hold_packets(move |h| former_voters.contains(&h.from) != former_voters.contains(&h.to));
-    cluster.assert_throughout(8 * SECOND, "no former voter serves", |cluster| {
-        former_voters.iter().filter_map(|&id| cluster.find_replica(id, SHARD)).all(|r| !r.is_serving)
-    });
-    for node_id in former_voters {
-        assert_eq!(cluster.find_replica(node_id, SHARD).unwrap().awaited_nodes, [survivor]);
-    }
-    cluster.network.remove_all_rules();
-    assert_fenced(cluster, former_voters, SHARD);
-}
-
-#[test]
-fn fence_former_voters_that_resume_and_reach_only_each_other() {
-    let (mut cluster, [leader, successor, third]) = recover_without_two_voters(|cluster, lost| {
-        cluster.network.hold_packets(move |header| lost.contains(&header.to) && !lost.contains(&header.from));
-        lost.into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = true)
-    });
-    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = false);
-    assert_wait_for_survivor(&mut cluster, [leader, successor], third);
-}
-
-#[test]
-fn fence_former_voters_whose_isolation_ends_only_for_each_other() {
-    let (mut cluster, [leader, successor, third]) = recover_without_two_voters(|cluster, lost| {
-        lost.into_iter().for_each(|node_id| _ = cluster.network.isolate_node(node_id))
-    });
-    cluster.network.remove_all_rules();
-    assert_wait_for_survivor(&mut cluster, [leader, successor], third);
-}
-
-#[test]
-fn fence_former_voters_that_had_suspended_survivor_although_answers_are_late() {
-    let (mut cluster, [leader, successor, _]) = recover_without_two_voters(|cluster, lost| {
-        let lag = cluster.network.isolate_node(cluster.get_preferred_nodes(SHARD)[2]);
-        cluster.run_for(5 * SECOND);
-        lost.into_iter().for_each(|node_id| cluster[node_id].power_off());
-        cluster.network.remove_rule(lag);
-    });
-    let former_voters = [leader, successor];
-    cluster.network.hold_packets(move |header| {
-        former_voters.contains(&header.to)
-            && !former_voters.contains(&header.from)
-            && (header.kind == Kind::Fence || header.shard_id.is_some())
-    });
-    former_voters.into_iter().for_each(|node_id| cluster[node_id].power_on());
-    cluster.assert_throughout(4 * SECOND, "no former voter serves", |cluster| {
-        former_voters.iter().filter_map(|&id| cluster.find_replica(id, SHARD)).all(|r| !r.is_serving)
-    });
-    cluster.network.remove_all_rules();
-    assert_fenced(&mut cluster, former_voters, SHARD);
-}
-
-/// Returns a cluster whose former voters have just resumed from a pause that stopped their clocks. The survivor is down.
-fn resume_former_voters_with_stopped_clocks() -> (Cluster, [NodeId; 2]) {
-    let (mut cluster, [leader, successor, third]) = recover_without_two_voters(|cluster, lost| {
-        cluster.network.hold_packets(move |header| lost.contains(&header.to) && !lost.contains(&header.from));
-        for node_id in lost {
-            cluster[node_id].conditions.pause_stops_clocks = true;
-            cluster[node_id].conditions.is_paused = true;
-        }
-    });
-    cluster[third].power_off();
-    cluster.network.remove_all_rules();
-    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = false);
-    (cluster, [leader, successor])
-}
-
-#[track_caller]
-fn assert_no_old_value(cluster: &mut Cluster, former_voters: [NodeId; 2]) {
-    for node_id in former_voters {
-        let result = cluster.call_node(node_id, SHARD, cluster.build_get(SHARD, "key-0"));
-        assert!(result.is_err(), "a former voter served a read: {result:?}");
-    }
-}
-
-#[test]
-fn erase_former_voters_that_noticed_no_absence_and_have_no_informed_peer() {
-    let (mut cluster, former_voters) = resume_former_voters_with_stopped_clocks();
-    cluster.run_for(2 * SECOND);
-    assert_no_old_value(&mut cluster, former_voters);
-    assert_fenced(&mut cluster, former_voters, SHARD);
-}
-
-/// journal/former-voters.md shows that no protocol passes this test or the next two, and survives a zone's loss.
-#[test]
-#[should_panic(expected = "a former voter served a read")]
-fn known_issue_former_voters_serve_just_after_pause_that_stopped_their_clocks() {
-    let (mut cluster, former_voters) = resume_former_voters_with_stopped_clocks();
-    assert_no_old_value(&mut cluster, former_voters);
-}
-
-#[test]
-#[should_panic(expected = "shard 1 has a stale (term, leader)")]
-fn known_issue_former_voters_serve_while_cut_off_together() {
-    recover_without_two_voters(|cluster, lost| {
-        cluster.network.hold_packets(move |header| lost.contains(&header.from) != lost.contains(&header.to));
-    });
-}
-
-#[test]
-#[should_panic(expected = "shard 1 has a stale (term, leader)")]
-fn known_issue_former_voters_serve_after_restart_with_only_their_arbiters() {
-    const ARBITER: NodeId = NodeId(6);
-    let (mut cluster, [leader, successor, _]) = recover_without_two_voters(|cluster, [leader, successor]| {
-        let lost = [leader, successor, ARBITER];
-        cluster.network.hold_packets(move |header| lost.contains(&header.from) != lost.contains(&header.to));
-        cluster.run_for(5 * SECOND);
-        lost.into_iter().for_each(|node_id| cluster[node_id].power_off());
-    });
-    [leader, successor, ARBITER].into_iter().for_each(|node_id| cluster[node_id].power_on());
-    cluster.run_for(5 * SECOND);
-}
-
 #[test]
 fn serve_after_pause_of_one_voter_during_which_another_fails() {
     let (mut cluster, [leader, successor, third]) = Cluster::start();
@@ -403,24 +273,35 @@ fn serve_after_pause_of_one_voter_during_which_another_fails() {
     cluster.run_for(2 * SECOND);
     cluster[successor].conditions.is_paused = true;
     cluster[third].power_off();
-    cluster.run_for(2 * MIN_RECOVERY_SILENCE);
+    cluster.run_for(10 * SECOND);
     cluster[successor].conditions.is_paused = false;
     cluster.put_values(SHARD, 5, 2);
 }
 
+/// Both former voters return, as they do if the disk of one is restored to before its fence.
 #[test]
 fn fence_child_of_split_that_only_former_voters_know() {
-    let (mut cluster, [leader, successor, _]) = recover_without_two_voters(|cluster, lost| {
-        let lag = cluster.network.isolate_node(cluster.get_preferred_nodes(SHARD)[2]);
-        cluster.split_shard();
-        put_version(cluster, CHILD, "zz");
-        lost.into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = true);
-        cluster.network.remove_rule(lag);
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    let (former_voters, added) = ([leader, successor], [leader, successor].map(|id| cluster.add_node(id)));
+    // The former voters suspend their links to the survivor, so only their arbiters can tell them of the fence.
+    cluster
+        .network
+        .hold_packets(move |h| h.has_endpoint(third) && former_voters.iter().any(|&id| h.has_endpoint(id)));
+    cluster.split_shard();
+    put_version(&mut cluster, CHILD, "zz");
+    cluster.run_for(5 * SECOND);
+    let lost_child = cluster.read_descriptor(CHILD);
+    former_voters.into_iter().for_each(|node_id| cluster[node_id].power_off());
+    recover_shard(&mut cluster, SHARD, [third, added[0], added[1]]);
+    cluster.put_values(SHARD, 5, 2);
+    cluster.network.hold_packets(move |h| {
+        h.shard_id.is_some() && added.contains(&h.from) && former_voters.contains(&h.to)
     });
-    let lost_child = cluster.find_replica(leader, CHILD).unwrap().descriptor;
-    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = false);
+    former_voters.into_iter().for_each(|node_id| cluster[node_id].power_on());
+    cluster.assert_throughout(4 * SECOND, "the child has no leader", |c| c.find_leader(CHILD).is_none());
     cluster.publish_descriptor(SHARD);
-    assert_fenced(&mut cluster, [leader, successor], CHILD);
+    cluster.run_for(SECOND);
+    assert_eq!(former_voters.map(|node_id| cluster.find_replica(node_id, CHILD)), [None, None]);
     let mut map = ClusterMap::clone(&cluster.get_map());
     assert!(!map.merge_descriptor(lost_child.clone()));
     assert_eq!(map.get_group_at(CHILD, &lost_child.range.start).id, SHARD);
@@ -529,11 +410,11 @@ fn recover_child_from_old_rows(cluster: &mut Cluster, descriptor: ShardDescripto
     cluster.network.remove_all_rules();
     let order = Box::new(OldRowsOrder {
         descriptor,
-        other_voters: Some(other_voters),
+        other_voters: Some((stop_shard(cluster, CHILD, &[survivor]), other_voters)),
         is_empty: false,
         deletions: Vec::new(),
     });
-    let reply = cluster.call_worker(survivor, RequestBody::RecoverOldRows(order));
+    let reply = call_until_accepted(cluster, survivor, RequestBody::RecoverOldRows(order));
     assert_eq!(reply, Ok(Reply::RecoveryStarted));
     assert!(put_version(cluster, CHILD, "zz") > lost_version);
     cluster.assert_shard_recovery(CHILD);
@@ -834,41 +715,38 @@ fn reuse_no_bucket_id_after_recovery_of_controller() {
 }
 
 #[test]
-fn refuse_recovery_with_quorum_or_invalid_order() {
+fn refuse_recovery_without_fence_or_with_invalid_order() {
     let (mut cluster, nodes @ [leader, successor, third]) = Cluster::start();
-    let order = build_order(&mut cluster, SHARD, nodes);
-    let result = send_order(&mut cluster, leader, order);
-    assert_eq!(result, Err(Rejection::InvalidArgument("shard 1 has a quorum".into())));
-
-    let order = build_order(&mut cluster, SHARD, [third, leader, successor]);
+    let assert_refused = |cluster: &mut Cluster, survivor, order| {
+        let result = send_order(cluster, survivor, order);
+        assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "got {result:?}");
+    };
+    for nodes in [nodes, [third, leader, successor]] {
+        let order = build_order_of_epoch(&mut cluster, SHARD, nodes, RecoveryEpoch(9));
+        assert_refused(&mut cluster, nodes[0], order);
+    }
+    let [superseded, order] = [(); 2].map(|()| build_order(&mut cluster, SHARD, [third, leader, successor]));
     let split = MissedSplit { child_id: SHARD, start: cluster.locate_key(SHARD, "m"), is_recovered: true };
     for order in [
-        order.clone(),
-        RecoveryOrder { inspected_nodes: vec![third], ..order.clone() },
+        superseded,
         RecoveryOrder { shard_id: ShardId(77), ..order.clone() },
-    ] {
-        let result = send_order(&mut cluster, third, order);
-        assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "got {result:?}");
-    }
-    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].power_off());
-    cluster.run_for(SECOND);
-    for order in [
         RecoveryOrder { last_entry: (1, 1), ..order.clone() },
-        RecoveryOrder { generation: u64::MAX, ..order.clone() },
+        RecoveryOrder { epoch: RecoveryEpoch(u8::MAX), ..order.clone() },
         RecoveryOrder { other_voters: vec![(leader, None); 2], ..order.clone() },
         RecoveryOrder { other_voters: Vec::new(), ..order.clone() },
-        RecoveryOrder { missed_splits: vec![split], ..order },
+        RecoveryOrder { missed_splits: vec![split], ..order.clone() },
     ] {
-        let result = send_order(&mut cluster, third, order);
-        assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "got {result:?}");
+        assert_refused(&mut cluster, third, order);
     }
-    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].power_on());
-    cluster.assert_recovery();
+    assert_eq!(send_order(&mut cluster, third, order.clone()), Ok(Reply::RecoveryStarted));
+    cluster.assert_shard_recovery(SHARD);
+    let repeated = build_order_of_epoch(&mut cluster, SHARD, [third, leader, successor], order.epoch);
+    assert_refused(&mut cluster, third, repeated);
 }
 
 /// Recovers the shard from `first`, and then from `second`, whose node never learned of that. Returns the version of
 /// one put after each recovery. `first` is down afterwards.
-fn recover_twice_into_same_era(cluster: &mut Cluster, [first, second, wiped]: [NodeId; 3]) -> [u64; 2] {
+fn recover_twice_without_common_node(cluster: &mut Cluster, [first, second, wiped]: [NodeId; 3]) -> [u64; 2] {
     cluster.run_for(SECOND);
     cluster[second].power_off();
     cluster[wiped].wipe_disk();
@@ -877,18 +755,16 @@ fn recover_twice_into_same_era(cluster: &mut Cluster, [first, second, wiped]: [N
     cluster[first].power_off();
     cluster[wiped].wipe_disk();
     cluster[second].power_on();
-    cluster.run_for(MIN_RECOVERY_SILENCE);
     recover_shard(cluster, SHARD, [second, first, wiped]);
     [lost_version, put_version(cluster, SHARD, "lost")]
 }
 
 #[test]
-fn keep_later_of_two_recoveries_into_same_era() {
+fn keep_later_of_two_recoveries_without_common_node() {
     let [wiped, lower, higher] = NODE_IDS;
     for nodes in [[lower, higher, wiped], [higher, lower, wiped]] {
         let (mut cluster, _) = Cluster::start();
-        recover_twice_into_same_era(&mut cluster, nodes);
-        assert_eq!(cluster.read_descriptor(SHARD).get_era(), 1);
+        recover_twice_without_common_node(&mut cluster, nodes);
         cluster.put_values(SHARD, 5, 1);
         cluster[nodes[0]].power_on();
         cluster.run_for(5 * SECOND);
@@ -898,7 +774,7 @@ fn keep_later_of_two_recoveries_into_same_era() {
 
 #[test]
 fn repeat_no_version_of_recovery_that_no_running_node_knows() {
-    let [lost_version, version] = recover_twice_into_same_era(&mut Cluster::start().0, NODE_IDS);
+    let [lost_version, version] = recover_twice_without_common_node(&mut Cluster::start().0, NODE_IDS);
     assert!(version > lost_version, "{version} repeats a lost version");
 }
 
@@ -914,7 +790,6 @@ fn recover_from_follower_whose_leader_has_moved_away() {
     [added, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
     cluster.network.remove_all_rules();
     let order = build_order(&mut cluster, SHARD, [third, added, successor]);
-    let order = RecoveryOrder { inspected_nodes: cluster.list_node_ids(), ..order };
     cluster.run_for(10 * MILLISECOND);
     assert_eq!(send_order(&mut cluster, third, order), Ok(Reply::RecoveryStarted));
     cluster.assert_shard_recovery(SHARD);
@@ -933,7 +808,7 @@ fn keep_rows_of_missed_split_when_recovery_replaces_parent() {
     recover_shard(&mut cluster, SHARD, [successor, leader, third]);
     cluster.network.remove_rule(lag);
     cluster.wait_until("the parent is replaced", |cluster| {
-        cluster.find_replica(third, SHARD).is_some_and(|replica| replica.descriptor.get_era() == 1)
+        cluster.find_replica(third, SHARD).is_some_and(|replica| replica.descriptor.get_era() > 0)
     });
     cluster.run_for(2 * SECOND);
     cluster[third].cycle_power();
@@ -942,17 +817,4 @@ fn keep_rows_of_missed_split_when_recovery_replaces_parent() {
     let query =
         Box::new(OldRowsOrder { descriptor, other_voters: None, is_empty: false, deletions: Vec::new() });
     assert_eq!(cluster.call_worker(third, RequestBody::RecoverOldRows(query)), Ok(Reply::Done));
-}
-
-#[test]
-#[should_panic(expected = "the shard accepts buckets that the controller may have lost")]
-fn known_issue_serve_while_cut_off_from_recovery_of_controller() {
-    let (mut cluster, [leader, _, third]) = Cluster::start();
-    cluster.network.isolate_node(third);
-    let recovered = ShardDescriptor { generation: 1 << ERA_SHIFT, ..cluster.get_map().controller.clone() };
-    cluster[third].get_node().unwrap().map.update_map(|map| _ = map.merge_descriptor(recovered));
-    cluster.run_for(MIN_RECOVERY_SILENCE);
-    let write = ShardRequest::Write(cluster.build_put(SHARD, "key", 1));
-    let result = cluster.call_node(leader, SHARD, write);
-    assert!(result.is_err(), "the shard accepts buckets that the controller may have lost");
 }

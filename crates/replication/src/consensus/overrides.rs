@@ -30,11 +30,10 @@ impl RaftNode {
         }
     }
 
-    /// Only for a quorum recovery, after which no other log of this configuration counts.
-    pub fn commit_whole_log(&mut self) {
+    /// Commits without a quorum, for a recovery.
+    pub fn force_commit(&mut self, index: u64) {
         assert_eq!(self.get_role(), RaftRole::Follower, "a leader would announce the commit index");
-        let last_index = self.get_last_index();
-        self.node.raft.raft_log.commit_to(last_index);
+        self.node.raft.raft_log.commit_to(index);
     }
 
     /// Whether `entries` can follow `previous` in this log without replacing a committed entry.

@@ -10,26 +10,17 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_range};
 use zonemeta_protocol::{
-    DiskId, ERA_SHIFT, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInspection, OldRowsOrder,
-    PositionRange, RecoveryOrder, ReplicaInspection, ShardDescriptor, ShardId, StandbyInspection,
-    VoterIdentity,
+    DiskId, ERA_SHIFT, MissedSplit, NodeId, NodeInspection, OldRowsOrder, PositionRange, RecoveryEpoch,
+    RecoveryOrder, ReplicaInspection, ShardDescriptor, ShardId, StandbyInspection, VoterIdentity,
 };
 use zonemeta_storage::{StorageResult, WriteBatchBuilder, intersect_spans};
 
 use super::{ChildReplica, Replica};
 use crate::log_record::EntryId;
 use crate::membership::{Member, Membership, Role};
-use crate::message::Body;
 use crate::range_claims::OldRows;
 use crate::replica_rows::{AppliedState, INITIAL_ENTRY, ReplicaHeader};
 use crate::{ReplicaContext, row_keys};
-
-/// A replica number has 48 bits.
-const MAX_ERA: u64 = u16::MAX as u64;
-/// The offsets at which an era can start. Those of 0.2.0 are lower, and bit 31 of a replica number marks a standby.
-const ERA_OFFSETS: std::ops::Range<u64> = 1 << 24..1 << 30;
-/// Exceeds the replica numbers that a recovery allocates.
-const OFFSETS_PER_ZONE: u64 = 4;
 
 impl Replica {
     /// `replica` is the node's replica of the shard, if it has one.
@@ -73,6 +64,8 @@ impl Replica {
             is_replacing_rows: self.is_installation_running(),
             voter_halves: [Role::Incoming, Role::Outgoing].map(list_voters),
             standby_rules: standby_rules.collect(),
+            catalog_version: 0,
+            failed_proposal_count: self.count_failed_proposals(),
         }
     }
 
@@ -87,34 +80,27 @@ impl Replica {
                 order.last_entry, local.last_entry
             ));
         }
-        if local.is_serving || self.has_leader_with_quorum(context) {
-            return Err(format!("shard {} has a quorum", order.shard_id));
+        Self::check_fence(context, &self.header.descriptor, order.epoch)?;
+        for split in order.missed_splits.iter().filter(|split| split.is_recovered) {
+            check_range_fence(context, split.child_id, &split.start, order.epoch)?;
         }
-        let mut live_voters = self.iter_live_voters(context);
-        if let Some(peer) = live_voters.find(|peer| !order.inspected_nodes.contains(&peer.node_id)) {
-            return Err(format!("node {} has a live voter, but was not inspected", peer.node_id));
-        }
-        let generation = order.generation.max(local.descriptor.generation);
-        validate_range("generation", generation, 0, (MAX_ERA << ERA_SHIFT) - 1)
-            .map_err(|error| error.message)?;
         Self::check_recovery_zones(context, &self.header.descriptor, &order.other_voters)?;
         self.check_missed_splits(context, &order.missed_splits)
     }
 
-    /// A follower cannot see its leader's lease, but it can see the voters that it would come from.
-    fn has_leader_with_quorum(&self, context: &ReplicaContext) -> bool {
-        self.election.get_bound_leader().is_some()
-            && self.header.membership.find_quorum_value(|voter| {
-                voter.id == self.header.replica_id || Self::find_live_member(context, voter).is_some()
-            })
-    }
-
-    /// Asks the leader to release this follower if it no longer leads. Otherwise only a vote request causes that
-    /// question, and no other voter may be left to send one.
-    pub fn check_bound_leader(&self, context: &mut ReplicaContext) {
-        if let Some(binding) = self.election.get_binding() {
-            self.send_body(context, binding.leader, Body::CheckLeader { term: binding.term });
+    /// Fails unless the node's latest fence for `shard` has `epoch`, and has stopped it.
+    pub fn check_fence(
+        context: &ReplicaContext,
+        shard: &ShardDescriptor,
+        epoch: RecoveryEpoch,
+    ) -> Result<(), String> {
+        if shard.get_era() >= epoch.get_era() {
+            return Err(format!(
+                "epoch is {epoch}; shard {} is already recovered in that epoch or later",
+                shard.id
+            ));
         }
+        check_range_fence(context, shard.id, &shard.range.start, epoch)
     }
 
     pub fn check_recovery_zones(
@@ -151,20 +137,24 @@ impl Replica {
         Ok(())
     }
 
-    /// Applies the whole log, because a lost leader may have acknowledged any entry in it. Requires that no log
-    /// write is unsynced.
-    pub fn apply_whole_log(&mut self, context: &mut ReplicaContext) -> StorageResult<()> {
+    /// Counts the entries that this process has proposed and never seen committed. It has acknowledged none, and a later
+    /// leader may have reported their writes as not committed.
+    pub fn count_failed_proposals(&self) -> u64 {
+        let (last_term, last_index) = self.raft.get_log_end();
+        let led_term = self.led_term.filter(|&(term, _)| term == last_term);
+        led_term
+            .map_or(0, |(_, previous_index)| last_index - previous_index.max(self.raft.get_commit_index()))
+    }
+
+    /// Applies all entries but failed proposals, because a lost leader may have acknowledged any other. Requires that no
+    /// log write is unsynced.
+    pub fn apply_surviving_entries(&mut self, context: &mut ReplicaContext) -> StorageResult<()> {
         self.step_down(context);
-        self.raft.commit_whole_log();
+        self.raft.force_commit(self.raft.get_last_index() - self.count_failed_proposals());
         self.advance(context).map(drop)
     }
 
-    /// Returns the number of eras by which `order` advances this replica.
-    pub fn count_skipped_eras(&self, order: &RecoveryOrder) -> u64 {
-        1 + (order.generation >> ERA_SHIFT).saturating_sub(self.header.descriptor.generation >> ERA_SHIFT)
-    }
-
-    /// Requires [`Replica::check_recovery`] and [`Replica::apply_whole_log`]. Writes `builder` with the replicas that
+    /// Requires [`Replica::check_recovery`] and [`Replica::apply_surviving_entries`]. Writes `builder` with the replicas that
     /// replace this one, which may start once the engine has flushed. This replica must get no further input.
     pub fn write_recovered_replicas(
         &mut self,
@@ -173,7 +163,7 @@ impl Replica {
         machine_state: Bytes,
         mut builder: WriteBatchBuilder,
     ) -> StorageResult<Vec<ChildReplica>> {
-        let era = (self.header.descriptor.generation >> ERA_SHIFT) + self.count_skipped_eras(order);
+        let era = order.epoch.get_era();
         self.header = build_recovered_header(context, &self.header.descriptor, &order.other_voters, era);
         let entry = EntryId { index: self.applied.entry.index + 1, term: self.header.descriptor.generation };
         let applied = AppliedState { entry, machine_state };
@@ -212,7 +202,6 @@ impl Replica {
     ) -> Option<Bytes> {
         let ShardDescriptor { id, generation, range, next_id, nodes, .. } = &order.descriptor;
         let is_valid = (1..=MAX_INTEGER).contains(&id.0)
-            && *generation < MAX_ERA << ERA_SHIFT
             && nodes.len() == context.map.controller.nodes.len()
             && range.start < range.end
             && range.start.is_valid_boundary()
@@ -228,8 +217,7 @@ impl Replica {
                 let is_usable = replica.header.is_installing
                     && replica.header.descriptor.generation <= *generation
                     && own_range.start == range.start
-                    && own_range.end >= range.end
-                    && !replica.has_leader_with_quorum(context);
+                    && own_range.end >= range.end;
                 let machine_state = if order.is_empty {
                     let has_rows =
                         !replica.applied.machine_state.is_empty() || replica.is_installation_running();
@@ -251,7 +239,7 @@ impl Replica {
         context: &ReplicaContext,
         local: Option<&Replica>,
         order: &OldRowsOrder,
-        other_voters: &[(NodeId, Option<DiskId>)],
+        (epoch, other_voters): &(RecoveryEpoch, Vec<zonemeta_protocol::NewVoter>),
         machine_state: Bytes,
         mut builder: WriteBatchBuilder,
     ) -> StorageResult<Option<ChildReplica>> {
@@ -270,7 +258,7 @@ impl Replica {
             }
             old_rows.remove_range(range, &mut builder);
         }
-        let header = build_recovered_header(context, descriptor, other_voters, descriptor.get_era() + 1);
+        let header = build_recovered_header(context, descriptor, other_voters, epoch.get_era());
         let entry = EntryId { index: INITIAL_ENTRY.index, term: header.descriptor.generation };
         let applied = AppliedState { entry, machine_state };
         header.put_row(&mut builder);
@@ -298,15 +286,16 @@ fn find_unclaimed_state(
     }
 }
 
-/// Two recoveries get the same era if no running node knows of the first, and the higher offset then supersedes the
-/// other. Only the wall clock can order them. The zone separates concurrent ones. The offset wraps every 14 years.
-fn compute_era_offset(context: &ReplicaContext) -> u64 {
-    let zones = std::collections::BTreeSet::from_iter(context.map.nodes.iter().map(|node| &node.zone));
-    let local_zone = context.map.find_node(context.node_id).map(|node| &node.zone);
-    let zone_index = zones.iter().take_while(|&&zone| Some(zone) < local_zone).count() as u64;
-    let interval_index = context.now.wall_ms / MIN_RECOVERY_SILENCE.as_millis() as u64;
-    let offset = (interval_index * zones.len() as u64 + zone_index) * OFFSETS_PER_ZONE;
-    ERA_OFFSETS.start + offset % (ERA_OFFSETS.end - ERA_OFFSETS.start)
+fn check_range_fence(
+    context: &ReplicaContext,
+    shard_id: ShardId,
+    start: &zonemeta_protocol::Position,
+    epoch: RecoveryEpoch,
+) -> Result<(), String> {
+    if context.recovery.fences.find_min_era(shard_id, start) == epoch.get_era() {
+        return Ok(());
+    }
+    Err(format!("epoch is {epoch}; expected that of the latest command that has stopped shard {shard_id}"))
 }
 
 fn build_recovered_header(
@@ -315,7 +304,7 @@ fn build_recovered_header(
     other_voters: &[(NodeId, Option<DiskId>)],
     era: u64,
 ) -> ReplicaHeader {
-    let era_start = era << ERA_SHIFT | compute_era_offset(context);
+    let era_start = era << ERA_SHIFT;
     let mut membership = Membership::start_after(era_start);
     let replica_id = membership.add_member(context.node_id, context.disk_id, Role::Voter);
     for &(node_id, disk_id) in other_voters {

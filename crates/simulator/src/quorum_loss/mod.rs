@@ -4,6 +4,8 @@
 mod history;
 mod procedure;
 
+use std::collections::BTreeMap;
+
 use zonemeta_protocol::Operation;
 
 use crate::disk::VirtualDisk;
@@ -16,6 +18,9 @@ use crate::world::{CheckResult, Event, World};
 /// Longer than the timeout of any operation of the workload.
 const DRAIN_TIMEOUT: Nanos = 10 * SECOND;
 
+/// The lost nodes that keep their disks, each with the time of its return. That is `Nanos::MAX` for a node without power.
+type Absences = BTreeMap<usize, Nanos>;
+
 impl World {
     pub fn run_quorum_loss_phase(&mut self) -> CheckResult {
         if self.scenario.small_disk_bytes.is_some() || !self.random.draw_bool(0.15) {
@@ -24,11 +29,11 @@ impl World {
         self.faults.add_count("final_quorum_loss", 1);
         (self.model, self.scenario.transient_bucket_probability) = (Default::default(), 0.6);
         let durable_event_count = self.workload.history.len();
-        let stopped_nodes = self.lose_quorums()?;
+        let mut absences = self.lose_quorums()?;
         self.check_history()?;
         let earlier_events = self.workload.history.clone();
 
-        if !self.recover_quorums()? {
+        if !self.recover_quorums(&mut absences)? {
             self.activity.add_count("shards_without_survivor", 1);
             return Ok(());
         }
@@ -39,11 +44,12 @@ impl World {
 
         let initial_events = history::build_initial_events(&self.workload.history[forgiven_event_count..]);
         self.workload.restart_history(initial_events);
-        for node in stopped_nodes {
-            self.machines[node].conditions.powered_off_until =
-                self.get_time() + self.random.draw_uniform(0..=3 * SECOND);
+        for (&node, end_time) in absences.iter_mut().filter(|(_, end_time)| **end_time == Nanos::MAX) {
+            *end_time = self.get_time() + self.random.draw_uniform(0..=3 * SECOND);
+            self.machines[node].conditions.powered_off_until = *end_time;
         }
-        self.run_workload(4 * SECOND)?;
+        let last_return = absences.into_values().fold(self.get_time() + 3 * SECOND, Nanos::max);
+        self.run_workload(last_return + SECOND - self.get_time())?;
         self.wait_for_recovery()?;
         self.durability = Default::default();
         self.check_orphaned_rows()?;
@@ -59,8 +65,7 @@ impl World {
         self.run_until(self.faults_end_time, |_| false).map(drop)
     }
 
-    /// Returns the lost nodes that keep their disks. They stay stopped.
-    fn lose_quorums(&mut self) -> Result<Vec<usize>, String> {
+    fn lose_quorums(&mut self) -> Result<Absences, String> {
         let lagging_zone = self.random.draw_index(ZONE_COUNT);
         let active_nodes = (0..self.machines.len()).filter(|&node| self.operator.is_active(node));
         let (lagging_nodes, mut other_nodes): (Vec<_>, Vec<_>) =
@@ -80,29 +85,66 @@ impl World {
 
         self.durability.is_suspended = true;
         self.random.shuffle_items(&mut other_nodes);
-        let mut stopped_nodes = Vec::new();
+        let mut absences = Absences::new();
         for (index, &node) in other_nodes.iter().enumerate() {
             let is_first_of_zone =
                 other_nodes[..index].iter().all(|&other| get_zone(other) != get_zone(node));
             if !is_first_of_zone && self.random.draw_bool(0.5) {
                 continue;
             }
-            self.kill_process(node, StopKind::PowerLoss, self.get_time() + 100 * MILLISECOND);
             // A recovery needs a running node in a second zone.
-            if stopped_nodes.len() + 1 < other_nodes.len() && self.random.draw_bool(0.5) {
-                self.machines[node].conditions.powered_off_until = Nanos::MAX;
-                stopped_nodes.push(node);
+            if absences.len() + 1 < other_nodes.len() && self.random.draw_bool(0.5) {
+                absences.insert(node, self.silence_node(node));
             } else {
-                self.machines[node].disk = VirtualDisk::new(self.random.draw_seed());
-                self.damage.record_switch_off(node);
+                self.replace_lost_node(node);
             }
         }
-        tracing::info!(
-            "FAULT quorum loss: zone {lagging_zone} lagged; hosts {stopped_nodes:?} keep their disks"
-        );
+        tracing::info!("FAULT quorum loss: zone {lagging_zone} lagged; hosts {absences:?} keep their disks");
         self.run_until(self.get_time() + DRAIN_TIMEOUT, |world| world.workload.outstanding_count == 0)?;
         self.workload.clients.extend(idle_client);
-        Ok(stopped_nodes)
+        Ok(absences)
+    }
+
+    /// Cuts the node's power, or cuts it off, or also pauses it with its clock. Returns the time of its return.
+    fn silence_node(&mut self, node: usize) -> Nanos {
+        if self.random.draw_bool(0.5) {
+            self.kill_process(node, StopKind::PowerLoss, self.get_time() + 100 * MILLISECOND);
+            self.machines[node].conditions.powered_off_until = Nanos::MAX;
+            return Nanos::MAX;
+        }
+        self.activity.add_count("former_voters_kept_running", 1);
+        let end_time = self.get_time() + self.random.draw_uniform(8 * SECOND..=25 * SECOND);
+        self.isolate_node(node, self.get_time(), end_time);
+        if self.random.draw_bool(0.5) {
+            self.pause_machine(node, end_time);
+        }
+        end_time
+    }
+
+    fn replace_lost_node(&mut self, node: usize) {
+        self.kill_process(node, StopKind::PowerLoss, self.get_time() + 100 * MILLISECOND);
+        self.machines[node].conditions.powered_off_until = self.get_time();
+        self.machines[node].disk = VirtualDisk::new(self.random.draw_seed());
+        self.damage.record_switch_off(node);
+    }
+
+    /// Replaces each silent node of one zone, or declares it destroyed. Returns the latter. Their power returns with that of
+    /// the others, although the operator has promised otherwise.
+    fn account_for_one_zone(&mut self, absences: &mut Absences) -> Vec<usize> {
+        let mut nodes =
+            Vec::from_iter(absences.keys().copied().filter(|node| absences[node] > self.get_time()));
+        let zone = nodes.first().copied().map(get_zone);
+        nodes.retain(|&node| Some(get_zone(node)) == zone && self.operator.is_active(node));
+        nodes.retain(|&node| {
+            let has_no_power = absences[&node] == Nanos::MAX;
+            let is_destroyed = has_no_power && self.decommission_node(node);
+            if !is_destroyed {
+                self.replace_lost_node(node);
+                absences.retain(|&other, _| other != node || !has_no_power);
+            }
+            is_destroyed
+        });
+        nodes
     }
 
     /// Reads every key through a client without a cache.

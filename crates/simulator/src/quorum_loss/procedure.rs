@@ -4,15 +4,18 @@ use std::cell::RefCell;
 
 use futures_util::FutureExt;
 use zonemeta_client::Options;
-use zonemeta_client::recovery::{RecoveryDecision, RecoveryPlanner, build_reconciliation_probe};
-use zonemeta_protocol::{
-    Error, MIN_RECOVERY_SILENCE, NodeId, Operation, Output, Position, Reply, RequestBody, ShardId,
+use zonemeta_client::recovery::{
+    RecoveryDecision, RecoveryInventory, RecoveryPlanner, build_reconciliation_probe,
 };
+use zonemeta_protocol::{Error, NodeId, Operation, Output, Position, Reply, RequestBody, ShardId};
 
+use super::Absences;
 use crate::clients::Caller;
+use crate::scenario::describe_node;
 use crate::time::{Nanos, SECOND};
 use crate::world::{World, get_node_id, get_node_index};
 
+const OPERATOR_DELAY: Nanos = 5 * SECOND;
 const PROCEDURE_TIMEOUT: Nanos = 60 * SECOND;
 
 impl World {
@@ -20,11 +23,19 @@ impl World {
     /// an object shard's own reconciliation, during which that shard must answer nothing.
     ///
     /// Returns false if only shards without a survivor remain: children of splits that the lagging zone has missed.
-    pub(super) fn recover_quorums(&mut self) -> Result<bool, String> {
-        self.run_until(self.get_time() + MIN_RECOVERY_SILENCE.as_nanos() as Nanos, |_| false)?;
+    pub(super) fn recover_quorums(&mut self, absences: &mut Absences) -> Result<bool, String> {
+        self.run_until(self.get_time() + OPERATOR_DELAY, |_| false)?;
+        let nodes = (0..self.machines.len()).filter(|&node| self.operator.is_active(node)).map(describe_node);
+        let mut inventory = RecoveryInventory { nodes: nodes.collect(), ..RecoveryInventory::default() };
         let (deadline, client) = (self.get_time() + PROCEDURE_TIMEOUT, self.add_client(self.machines.len()));
         loop {
-            let decisions = self.plan_recoveries(client)?;
+            let decisions = self.plan_recoveries(client, absences, &mut inventory)?;
+            if decisions.as_ref().is_err_and(|error| error.contains("--destroyed-node")) {
+                self.activity.add_count("recoveries_refused_for_silence", 1);
+                inventory
+                    .retired_ids
+                    .extend(self.account_for_one_zone(absences).into_iter().map(get_node_id));
+            }
             let probe = build_reconciliation_probe(ShardId::CONTROLLER, Position::default());
             if decisions.as_ref().is_ok_and(Vec::is_empty) && self.call_cluster(client, probe)?.is_ok() {
                 return Ok(true);
@@ -48,10 +59,19 @@ impl World {
     }
 
     /// The outer error is a failed check, and the inner one that of the command.
-    fn plan_recoveries(&mut self, client: usize) -> Result<Result<Vec<RecoveryDecision>, String>, String> {
+    fn plan_recoveries(
+        &mut self,
+        client: usize,
+        absences: &Absences,
+        inventory: &mut RecoveryInventory,
+    ) -> Result<Result<Vec<RecoveryDecision>, String>, String> {
         // Omitting the stopped nodes saves their timeouts.
-        let is_running = |&node: &usize| self.machines[node].get_member().is_some();
+        let is_running = |&node: &usize| {
+            self.machines[node].get_member().is_some()
+                && absences.get(&node).is_none_or(|&end| end <= self.get_time())
+        };
         let node_ids = (0..self.machines.len()).filter(is_running).map(get_node_id).collect();
+        let command_id = self.random.draw_seed().max(1);
         let (world, failure) = (RefCell::new(self), RefCell::new(None));
         let call_node = async |node_id, body| {
             world.borrow_mut().call_node(client, node_id, body).unwrap_or_else(|error| {
@@ -59,18 +79,22 @@ impl World {
             })
         };
         let plan_shards = async {
-            let planner = RecoveryPlanner::connect_nodes(call_node, node_ids).await;
-            let mut planner = planner.map_err(|error| error.to_string())?;
-            planner.merge_maps().await?;
-            let mut decisions = Vec::new();
-            for shard_id in planner.list_leaderless_shards() {
-                let decision = planner.plan_shard(shard_id).await?;
-                if matches!(decision, RecoveryDecision::HasQuorum) {
-                    world.borrow_mut().waive_awaited_nodes(shard_id);
+            let planner = RecoveryPlanner::inspect_cluster(call_node, node_ids).await?;
+            let mut decisions = planner.plan_shards(None).await;
+            if let Some(fence) = planner.build_fence(inventory, &decisions, command_id)? {
+                tracing::info!("storing {fence:?}");
+                inventory.epoch = fence.epoch;
+                decisions = planner.store_fence(&fence, decisions, None).await?;
+                if world.borrow_mut().random.draw_bool(0.2) {
+                    return Err("the command was killed after it had stored its fence".to_owned());
                 }
-                decisions.push(decision);
             }
-            Ok(decisions)
+            for (shard_id, decision) in &decisions {
+                if matches!(decision, Ok(RecoveryDecision::HasQuorum)) {
+                    world.borrow_mut().waive_awaited_nodes(*shard_id);
+                }
+            }
+            decisions.into_iter().map(|(_, decision)| decision).collect()
         };
         let decisions =
             plan_shards.now_or_never().expect("each call runs the simulation until it has a result");
@@ -90,12 +114,6 @@ impl World {
     fn execute_decision(&mut self, client: usize, decision: RecoveryDecision) -> Result<(), String> {
         let RecoveryDecision::Recover(plan) = decision else { return Ok(()) };
         tracing::info!("ordering {:?}", plan.order);
-        for (voter_id, node_id) in plan.list_waivers() {
-            let Some(body) = self.build_waiver(get_node_index(voter_id), node_id) else { return Ok(()) };
-            if self.call_node(client, voter_id, body)?.is_err() {
-                return Ok(());
-            }
-        }
         if self.call_node(client, plan.survivor, plan.build_order_request())?.is_err() {
             return Ok(());
         }

@@ -140,6 +140,16 @@ impl Cluster {
         }
     }
 
+    /// The reconciliation of a recovered shard expires every earlier request ID. `read` must be in the shard's range.
+    #[track_caller]
+    pub fn wait_for_reconciliation(&mut self, shard_id: ShardId, read: ShardRequest) {
+        let is_ordered =
+            self.responses.values().rev().take(16).any(|result| *result == Ok(Reply::RecoveryStarted));
+        if is_ordered || self.served_terms.get(&shard_id).is_some_and(|(term, _)| term >> ERA_SHIFT > 0) {
+            _ = self.call_leader(shard_id, read);
+        }
+    }
+
     /// Returns the catalog entry of the new bucket.
     #[track_caller]
     pub fn create_bucket(&mut self, name: &str) -> CatalogEntry {
@@ -170,6 +180,7 @@ impl Cluster {
     /// Returns in the step in which the write is acknowledged.
     #[track_caller]
     pub fn put_value(&mut self, shard_id: ShardId, key: &str, value: u64) {
+        self.wait_for_reconciliation(shard_id, self.build_get(shard_id, key));
         let write = self.build_put(shard_id, key, value);
         let result = self.call_leader(shard_id, ShardRequest::Write(write));
         assert!(matches!(result, Ok(Reply::Outcome(WriteOutcome::Committed { .. }))), "got {result:?}");

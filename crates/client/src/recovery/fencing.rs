@@ -1,0 +1,105 @@
+//! Decides whether a recovery may start, and stops its shards on every node of two zones.
+
+use std::collections::BTreeSet;
+
+use futures_util::future;
+use zonemeta_protocol::{Error, NodeId, NodeInfo, RecoveryEpoch, RecoveryFence, Reply, RequestBody, ShardId};
+
+use super::{RecoveryDecision, RecoveryPlanner, ShardDecision, describe_failure, format_node_ids};
+
+/// What the operator knows. No node's disk can replace it, because the survivors may have missed any change.
+#[derive(Default)]
+pub struct RecoveryInventory {
+    /// The latest epoch that any command has taken.
+    pub epoch: RecoveryEpoch,
+    /// Every node that was ever added.
+    pub nodes: Vec<NodeInfo>,
+    /// The nodes that are decommissioned or declared destroyed.
+    pub retired_ids: BTreeSet<NodeId>,
+}
+
+impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C> {
+    /// Returns the nodes that have not answered, and that may have replicas.
+    pub fn list_silent_nodes<'a>(&'a self, inventory: &'a RecoveryInventory) -> BTreeSet<(&'a str, NodeId)> {
+        let is_silent = |id| {
+            !self.node_ids.contains(&id)
+                && !inventory.retired_ids.contains(&id)
+                && !self.fences.is_destroyed(id)
+        };
+        let nodes = inventory.nodes.iter().chain(&self.map.nodes).filter(|node| is_silent(node.id));
+        nodes.map(|node| (node.zone.as_str(), node.id)).collect()
+    }
+
+    /// Returns the fence for the shards that `decisions` recover, or `None` if there are none. Fails if silent nodes may
+    /// form a quorum. `command_id` must be random.
+    pub fn build_fence(
+        &self,
+        inventory: &RecoveryInventory,
+        decisions: &[ShardDecision],
+        command_id: u64,
+    ) -> Result<Option<RecoveryFence>, String> {
+        if let Some(id) = self.node_ids.iter().find(|id| inventory.retired_ids.contains(id)) {
+            return Err(format!(
+                "--destroyed-node is {id}, which answers; expected a node that never runs again"
+            ));
+        }
+        let shard_ids = BTreeSet::from_iter(decisions.iter().flat_map(|(_, decision)| match decision {
+            Ok(RecoveryDecision::Recover(plan)) => plan.list_shard_ids(),
+            _ => Vec::new(),
+        }));
+        if shard_ids.is_empty() {
+            return Ok(None);
+        }
+        let silent_nodes = Vec::from_iter(self.list_silent_nodes(inventory));
+        let zones = Vec::from_iter(silent_nodes.chunk_by(|left, right| left.0 == right.0).map(|nodes| {
+            format!("{} of zone {:?}", format_node_ids(nodes.iter().map(|&(_, id)| id)), nodes[0].0)
+        }));
+        if zones.len() > 1 {
+            return Err(format!(
+                "nodes {} do not answer, and may still form a quorum; expected an answer from every node of two zones. \
+                 Start them, replace them by empty nodes at the same addresses, or name those that will never run again \
+                 with --destroyed-node. If an empty node waits to be admitted, use --announce-node",
+                zones.join(" and ")
+            ));
+        }
+        let used_epoch = RecoveryEpoch::find_latest_recovery(&self.map).unwrap_or_default();
+        let epoch =
+            inventory.epoch.max(self.epoch).max(used_epoch).compute_next().map_err(|error| error.message)?;
+        let destroyed_nodes = inventory.retired_ids.clone();
+        let mut fence = RecoveryFence { epoch, command_id, destroyed_nodes, ..RecoveryFence::default() };
+        self.map
+            .iter_groups()
+            .filter(|shard| shard_ids.contains(&shard.id))
+            .for_each(|shard| fence.add_shard(shard));
+        Ok(Some(fence))
+    }
+
+    /// Call once the inventory durably has the epoch and the destroyed nodes of `fence`. Plans its shards again, because
+    /// only the state of a stopped replica is final. `decisions` and `shard_id` are those of [`Self::plan_shards`].
+    pub async fn store_fence(
+        &self,
+        fence: &RecoveryFence,
+        mut decisions: Vec<ShardDecision>,
+        shard_id: Option<ShardId>,
+    ) -> Result<Vec<ShardDecision>, String> {
+        let body = RequestBody::StoreRecoveryFence(Box::new(fence.clone()));
+        let results =
+            future::join_all(self.node_ids.iter().map(|&id| (self.call_node)(id, body.clone()))).await;
+        if let Some((&id, result)) =
+            self.node_ids.iter().zip(results).find(|(_, result)| *result != Ok(Reply::Done))
+        {
+            return Err(describe_failure(id, result));
+        }
+        let mut planner = RecoveryPlanner::new(&self.call_node, self.node_ids.clone());
+        planner.merge_maps().await?;
+        planner.epoch = fence.epoch;
+        // The fence of the controller makes every other shard elect a leader again.
+        let (stopped, others): (Vec<_>, Vec<_>) =
+            planner.map.iter_groups().partition(|shard| fence.covers_shard(shard.id, &shard.range.start));
+        let stopped_ids = BTreeSet::from_iter(stopped.iter().map(|shard| shard.id));
+        planner.served_shards.extend(others.iter().map(|shard| (shard.id, shard.get_era())));
+        decisions.retain(|(id, _)| !stopped_ids.contains(id));
+        decisions.splice(..0, planner.plan_shards(shard_id).await);
+        Ok(decisions)
+    }
+}
