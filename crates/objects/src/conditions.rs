@@ -22,7 +22,8 @@ impl Evaluation<'_> {
                     _ => None,
                 };
                 let history =
-                    decode_row(deleted_version.and(related).and_then(|rows| rows.version.as_ref()))?;
+                    decode_row(deleted_version.and(related).and_then(|rows| rows.version.as_ref()))?
+                        .filter(|row| !row.packed.is_delete_marker());
                 select_version(self, history.as_ref(), deleted_version)
                     .is_some_and(|selected| selected.row.packed.stamp.revision == revision)
                     && (version.is_none() || version == record.map(|row| row.packed.stamp.version))
