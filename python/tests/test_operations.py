@@ -46,6 +46,22 @@ def test_update_bucket(client):
         client.update_bucket(bucket, versioning=False)
 
 
+def test_edits_and_purges(client, bucket):
+    version = client.put_object(bucket, "key", **CONTENT, metadata={"a": "1"}).version
+    updated = client.update_metadata(bucket, "key", set={"b": "2"}, if_revision=version)
+    assert updated.version == version < updated.revision
+    updates = [zonemeta.UpdateMetadata(bucket, key, remove=["a"]) for key in ["key", "absent"]]
+    updated, error = client.batch_update_metadata(updates)
+    assert isinstance(error, zonemeta.NoSuchKey)
+    assert client.get_object(bucket, "key").metadata == {"b": "2"}
+    with pytest.raises(zonemeta.PreconditionFailed):
+        client.put_object(bucket, "key", **CONTENT, if_revision=version)
+    marker = client.delete_object(bucket, "key", if_revision=updated.revision).version
+    with pytest.raises(zonemeta.PreconditionFailed):
+        client.delete_object(bucket, "key", version=version, if_latest_version=version)
+    client.delete_object(bucket, "key", version=version, if_latest_version=marker)
+
+
 def test_objects_versions_and_garbage(client, bucket):
     key = "猫/\n.jpg"
     written = client.put_object(bucket, key, **CONTENT, metadata={"type": "jpeg"}, if_absent=True)

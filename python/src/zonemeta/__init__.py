@@ -2,7 +2,7 @@
 
 from zonemeta.client import Client, generate_request_id
 from zonemeta.errors import Error, NoSuchBucket, NoSuchKey, OutcomeUnknown, PreconditionFailed, RetryLater
-from zonemeta.types import Delete, Get, Location, Outcome, PartReference, Put, Record, Written
+from zonemeta.types import Delete, Get, Location, Outcome, PartReference, Put, Record, UpdateMetadata, Written
 
 __all__ = [
     "Client",
@@ -19,6 +19,7 @@ __all__ = [
     "Put",
     "Record",
     "RetryLater",
+    "UpdateMetadata",
     "Written",
     "generate_request_id",
 ]

@@ -156,9 +156,8 @@ class Client:
         request_id: str | None = None,
     ) -> types.Revised:
         """Adds or replaces the entries in `set`, and removes the names in `remove`. The version stays."""
-        update = {"set": set, "remove": remove, "if_version": if_version, "if_revision": if_revision}
-        target = {"bucket": bucket, "key": key, "request_id": request_id}
-        return self._execute_write("update_metadata", types.Revised, **target, **update)
+        update = types.UpdateMetadata(bucket, key, set, remove, if_version, if_revision, request_id)
+        return self._execute_write("update_metadata", types.Revised, **msgspec.structs.asdict(update))
 
     def get_outcome(self, request_id: str) -> types.Outcome:
         """Aborts the write if it has not committed, so that the answer is final."""
@@ -175,6 +174,10 @@ class Client:
     def batch_delete_objects(self, requests: Iterable[types.Delete]) -> list[types.Written | Error]:
         writes = [_build_write(msgspec.structs.asdict(delete)) for delete in requests]
         return self._execute_batch("batch_delete_objects", writes, types.Written)
+
+    def batch_update_metadata(self, requests: Iterable[types.UpdateMetadata]) -> list[types.Revised | Error]:
+        writes = [_build_write(msgspec.structs.asdict(update)) for update in requests]
+        return self._execute_batch("batch_update_metadata", writes, types.Revised)
 
     def create_upload(
         self, bucket: str, key: str, *, metadata: Mapping[str, str] | None = None, request_id: str | None = None

@@ -43,6 +43,16 @@ class Delete(Struct, omit_defaults=True):
     if_latest_version: int | None = None
 
 
+class UpdateMetadata(Struct, omit_defaults=True):
+    bucket: str
+    key: str
+    set: Mapping[str, str] | None = None
+    remove: Sequence[str] | None = None
+    if_version: int | None = None
+    if_revision: int | None = None
+    request_id: str | None = None
+
+
 class PartReference(Struct):
     part_number: int
     checksum: str
