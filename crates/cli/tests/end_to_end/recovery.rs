@@ -8,8 +8,9 @@ use rustix::process::Signal;
 use serde_json::json;
 use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_protocol::{
-    BucketInfo, BucketLayout, BucketState, Condition, ControlRequest, ControlResponse, ErrorCode, Operation,
-    Output, PutObject, Reply, ShardId, ShardRequest,
+    BucketCommand, BucketInfo, BucketLayout, BucketRequest, BucketSettings, BucketState, BucketStatus,
+    Condition, ControlRequest, ControlResponse, ErrorCode, Operation, Output, PutObject, Reply, ShardId,
+    ShardRequest,
 };
 use zonemeta_server::NodeConfig;
 
@@ -440,4 +441,37 @@ fn recover_shards_in_migrated_cluster_while_controller_waits_for_lost_voter() {
         if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
     });
     model.check_keys(&cluster.connect_http(0));
+}
+
+/// One shard has an update, a tombstone and a fence that the catalog lacks, as if the controller had lost them.
+#[test]
+fn adopt_settings_and_deletions_of_shards_after_recovery_of_controller() {
+    let mut cluster = DevCluster::start(3);
+    let [updated, deleted, fenced] = [
+        BucketSettings { generation: 1000, versioning: true }.into(),
+        BucketStatus { attempt: 1, state: BucketState::Deleted }.into(),
+        BucketStatus { attempt: 1, state: BucketState::Fenced }.into(),
+    ]
+    .map(|descriptor| {
+        let name = cluster.connect_http(0).create_bucket();
+        let (layout, command) = (fetch_layout(&cluster, &name), BucketCommand::MergeDescriptor(descriptor));
+        let request = Box::new(BucketRequest { position: layout.locate_key("key"), layout, command }.into());
+        execute_operation(&cluster, Operation::CallShard { shard_id: ShardId::CONTROLLER, request });
+        name
+    });
+    cluster.wait_until_replicated();
+    wipe_two_zones(&mut cluster);
+    recover_every_shard(&cluster);
+    let client = cluster.connect_http(0);
+    wait_until(|| {
+        let listing = client.call_operation("list_buckets", json!({})).check_success()?;
+        let find_versioning = |name: &String| {
+            get_array(&listing["buckets"]).iter().find(|bucket| bucket["name"] == *name)?["versioning"]
+                .as_bool()
+        };
+        let is_adopted =
+            [&updated, &deleted, &fenced].map(find_versioning) == [Some(true), None, Some(false)];
+        if is_adopted { Ok(()) } else { Err(listing.to_string()) }
+    });
+    client.put_object(&fenced, "key", json!({})).expect_version();
 }

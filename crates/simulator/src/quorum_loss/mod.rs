@@ -3,6 +3,7 @@
 
 mod history;
 mod procedure;
+mod versioning;
 
 use std::collections::BTreeMap;
 
@@ -28,6 +29,7 @@ impl World {
         }
         self.faults.add_count("final_quorum_loss", 1);
         (self.model, self.scenario.transient_bucket_probability) = (Default::default(), 0.6);
+        let was_updated = self.update_bucket_before_lag()?;
         let durable_event_count = self.workload.history.len();
         let mut absences = self.lose_quorums()?;
         self.check_history()?;
@@ -55,7 +57,8 @@ impl World {
         self.check_orphaned_rows()?;
         let result = self.run_final_operations();
         self.check_history().map_err(|error| format!("after the recovery: {error}"))?;
-        result.and(history::check_new_versions(&earlier_events, &self.workload.history))
+        result.and(history::check_new_versions(&earlier_events, &self.workload.history))?;
+        self.check_versioning(was_updated)
     }
 
     fn run_workload(&mut self, duration: Nanos) -> CheckResult {
@@ -81,6 +84,7 @@ impl World {
         }
         // This client's cache keeps the buckets from before the lag, and the others get those that may be lost.
         let idle_client = self.workload.clients.pop();
+        self.update_bucket_during_lag();
         self.run_workload(lag)?;
 
         self.durability.is_suspended = true;
