@@ -60,6 +60,19 @@ pub async fn extend_bucket_retention(client: &Client, layout: BucketLayout) {
     stream::iter(layout.iter_stripe_ranges()).for_each_concurrent(CONCURRENT_STRIPE_COUNT, call_shards).await;
 }
 
+/// Returns every entry, also those without a current bucket. One that changes meanwhile has its latest version last.
+pub async fn list_entries(client: &Client, options: Options) -> Result<Vec<CatalogEntry>> {
+    let mut entries: Vec<CatalogEntry> = Vec::new();
+    loop {
+        let after_version = entries.last().map_or(0, |entry| entry.version);
+        match call_controller(client, options, ControlRequest::ListChanges { after_version }).await? {
+            ControlResponse::Entries(page) if page.is_empty() => return Ok(entries),
+            ControlResponse::Entries(page) => entries.extend(page),
+            _ => bail!("the controller sent a malformed reply to ListChanges"),
+        }
+    }
+}
+
 pub async fn call_controller(
     client: &Client,
     options: Options,

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
     ClusterChange, ClusterId, ClusterMap, Error, ErrorCode, NodeId, NodeInfo, NodePlacement, Operation,
-    Output, Position, Reply, RequestBody,
+    Output, Position, RecoveryEpoch, Reply, RequestBody,
 };
 use zonemeta_provisioning::{Inventory, LockedInventory, NodeGenerator};
 
@@ -17,15 +17,19 @@ use crate::session::Session;
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 
 impl Session {
+    pub async fn fetch_cluster_id(&self) -> Result<ClusterId> {
+        Ok(fetch_registries(&self.client).await?[0].cluster_id)
+    }
+
     /// Fails if the inventory is missing, in use or that of another cluster. Needs no controller.
     pub async fn lock_inventory(&self) -> Result<LockedInventory> {
-        open_inventory(&self.inventory_path, fetch_registries(&self.client).await?[0].cluster_id)
+        open_inventory(&self.inventory_path, self.fetch_cluster_id().await?)
     }
 
     /// For a command that also works without an inventory. Returns `None` if --inventory is not set, and the default file
     /// is missing or that of another cluster.
     pub async fn lock_optional_inventory(&self) -> Result<Option<LockedInventory>> {
-        let (path, cluster_id) = (&self.inventory_path, fetch_registries(&self.client).await?[0].cluster_id);
+        let (path, cluster_id) = (&self.inventory_path, self.fetch_cluster_id().await?);
         let is_selected =
             self.is_inventory_named || (path.exists() && Inventory::load(path)?.cluster_id == cluster_id);
         is_selected.then(|| open_inventory(path, cluster_id)).transpose()
@@ -68,6 +72,7 @@ pub async fn run_update(session: &Session) -> Result<()> {
 pub async fn update_inventory(client: &Client, path: &Path) -> Result<Inventory> {
     let registries = fetch_registries(client).await?;
     let cluster_id = registries[0].cluster_id;
+    let epoch = registries.iter().filter_map(RecoveryEpoch::find_published).max().unwrap_or_default();
     let directory = std::path::absolute(path)?.parent().context("--inventory names no file")?.to_owned();
     let mut nodes = NodeGenerator::open(&directory, false)?.list_nodes()?;
     nodes.extend(registries.into_iter().flat_map(|registry| registry.nodes));
@@ -83,7 +88,10 @@ pub async fn update_inventory(client: &Client, path: &Path) -> Result<Inventory>
         inventory.create_file(path)?;
     }
     let mut inventory = open_inventory(path, cluster_id)?;
-    inventory.update(|next| next.insert_nodes(&nodes))?;
+    inventory.update(|next| {
+        next.epoch = next.epoch.max(epoch);
+        next.insert_nodes(&nodes)
+    })?;
     let Some(registered) = registered else {
         print_notice(
             "The controller does not answer, so a node is missing if it is down, no running node knows it and its \

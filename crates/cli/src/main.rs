@@ -7,6 +7,7 @@ mod call;
 mod catalog;
 mod configure;
 mod dev;
+mod epochs;
 mod failure;
 mod garbage;
 mod holds;
@@ -128,6 +129,8 @@ enum AdminCommand {
     Verify(verify::VerifyArguments),
     /// Give shards that have lost their quorum for good a new one, from the most advanced survivor
     Recover(recover::RecoverArguments),
+    /// Move the cluster to a later range of versions and IDs. This cannot be undone
+    AdvanceEpoch(epochs::AdvanceArguments),
     /// Let shards serve without the down nodes that they wait for
     Waive(waive::WaiveArguments),
 }
@@ -214,6 +217,9 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         Command::Admin(AdminCommand::Split(name)) => placement::split_shard(&session.await?, name).await,
         Command::Admin(AdminCommand::Recover(arguments)) => {
             recover::recover_shards(&session.await?, &arguments).await
+        }
+        Command::Admin(AdminCommand::AdvanceEpoch(arguments)) => {
+            epochs::run_advance(&session.await?, &arguments).await
         }
         Command::Admin(AdminCommand::Waive(arguments)) => {
             waive::waive_nodes(&session.await?, &arguments).await

@@ -39,6 +39,7 @@ pub struct ClientArguments {
     pub timeout: Option<Duration>,
 }
 
+#[derive(Clone)]
 pub struct Session {
     pub client: Client,
     pub is_json: bool,

@@ -70,11 +70,3 @@ impl Counters {
         ShardId(self.last_shard_id)
     }
 }
-
-/// Returns the machine state of a controller that is recovered in `epoch`. Its leader enters that epoch
-/// before it serves a request.
-pub fn recover_machine_state(machine_state: &[u8], epoch: RecoveryEpoch) -> StorageResult<Vec<u8>> {
-    let mut counters = Counters::decode(machine_state)?;
-    counters.catalog_version = counters.catalog_version.max(*epoch.get_shard_ids().start());
-    Ok(counters.encode())
-}

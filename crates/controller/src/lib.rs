@@ -24,6 +24,5 @@ mod version_bases;
 
 pub use cache::CatalogCache;
 pub use catalog::{MAX_DELETED_BUCKETS_PER_NAME, collect_page, compute_max_name_count, is_page_full};
-pub use counters::recover_machine_state;
 pub use machine::ControlMachine;
-pub use recovery::{read_catalog_version, skip_lost_values, write_later_entries};
+pub use recovery::{read_catalog_version, recover_machine_state, write_later_entries};

@@ -447,7 +447,6 @@ impl StateMachine for ObjectMachine {
                 Waiter::BucketReport(reply_id, layout) => self.report_bucket(context, reply_id, layout),
                 Waiter::Lookup(lookup) => lookup.start_job(context, self.memory.clone()),
                 Waiter::Operation(operation) => context.effects.operations.push(*operation),
-                Waiter::EpochReport(epoch) => self.report_epoch(context, epoch),
                 Waiter::Memory(reservation) => drop(reservation),
             }
         }

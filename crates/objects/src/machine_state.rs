@@ -7,9 +7,6 @@ use zonemeta_storage::StorageResult;
 
 use crate::shard_time::ShardTime;
 
-/// The writes of 80 days at 10,000 per second.
-pub(crate) const MAX_LOST_VERSION_COUNT: u64 = 1 << 36;
-
 /// What each proposal passes to the next leader.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct MachineState {
@@ -73,19 +70,9 @@ impl MachineState {
     }
 }
 
-/// Returns the state of a shard whose rows are all lost. Its time starts at the epoch, so its reconciliation assumes the
-/// highest age, and its versions exceed those of every earlier one.
+/// Returns the state of a shard whose rows are all lost.
 pub fn build_state_without_rows() -> Vec<u8> {
     let mut time = ShardTime { now_ms: 1, start_ms: 1, ..ShardTime::default() };
     time.wall.used_times = zonemeta_protocol::UsedTimes::UNKNOWN;
     MachineState { time, ..MachineState::default() }.encode()
-}
-
-/// Returns `machine_state` with its counter above any version that `era_count` lost quorums can have assigned.
-pub fn skip_lost_values(machine_state: &[u8], era_count: u64) -> StorageResult<Vec<u8>> {
-    let mut state = MachineState::decode(machine_state)?;
-    state.version_counter += era_count * MAX_LOST_VERSION_COUNT;
-    // An empty state does not show the cluster version of the lost writes.
-    state.tombstones_since_ms.take_if(|_| machine_state.is_empty());
-    Ok(state.encode())
 }

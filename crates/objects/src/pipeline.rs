@@ -44,7 +44,6 @@ pub(crate) enum Waiter {
     Response(ReplyId, Result<Reply, Rejection>),
     BucketReport(ReplyId, BucketLayout),
     Operation(Box<Operation>),
-    EpochReport(zonemeta_protocol::RecoveryEpoch),
     /// Its read job starts once the earlier writes of its key are applied.
     Lookup(Box<Lookup>),
     Memory(Reservation),

@@ -9,19 +9,16 @@ use zonemeta_protocol::{
 use zonemeta_replication::{MachineContext, ReplyId};
 
 use crate::machine::ObjectMachine;
-use crate::machine_state::MAX_LOST_VERSION_COUNT;
 use crate::pipeline::Sequenced;
 use crate::rows::{BUCKET_FAMILY, RowKey, encode_position_key};
 
 /// Follows the shard's start in the row key. No other key of the family has these bytes after its stripe prefix.
 const ROW_KEY_SUFFIX: [u8; 2] = [0, 0xFE];
 
-/// Two recoveries get the same era if no running node knows of the first. A reconciliation therefore continues as if the
-/// shard had assigned versions at this rate since its time started, which puts the later recovery above the earlier.
+// These complete a recovery that 0.3.0 has started, as its own leaders do. A shard in a recovery epoch ignores the result.
+const MAX_LOST_VERSION_COUNT: u64 = 1 << 36;
 const ASSUMED_VERSIONS_PER_MS: u64 = 10;
-/// Reached after five years. It keeps the versions below the floor of an earlier export, whatever the clocks show.
 const MAX_ASSUMED_VERSION_COUNT: u64 = (1 << 41) - (1 << 39);
-/// With the offset of a shard's recovery, it stays below the floor of an earlier export.
 const MAX_SKIPPED_COUNTER: u64 = MAX_IMPORTED_COUNTER - (1 << 42);
 
 /// The latest reconciliation that a shard has accepted.

@@ -49,14 +49,11 @@ impl ObjectMachine {
         epoch: RecoveryEpoch,
     ) {
         self.enter_epoch(epoch);
-        let sequence = self.pipeline.open_proposal().0;
-        self.pipeline.find_waiters(sequence).expect("the proposal is open").push(Waiter::EpochReport(epoch));
-        context.effects.responses.push((reply_id, Ok(Reply::Done)));
-    }
-
-    pub(crate) fn report_epoch(&self, context: &mut MachineContext<'_>, epoch: RecoveryEpoch) {
         let report = EpochRequest::Report { descriptor: Box::new(self.descriptor.clone()), epoch };
-        context.effects.operations.push(ControlRequest::Epoch(report).into());
+        let sequence = self.pipeline.open_proposal().0;
+        let waiters = self.pipeline.find_waiters(sequence).expect("the proposal is open");
+        waiters.push(Waiter::Operation(Box::new(ControlRequest::Epoch(report).into())));
+        context.effects.responses.push((reply_id, Ok(Reply::Done)));
     }
 
     /// Returns a version that no write at `position` has exceeded.

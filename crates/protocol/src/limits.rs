@@ -13,8 +13,7 @@ pub const MAX_FILTERED_LOCATION_COUNT: usize = 6 * MAX_LOCATION_COUNT;
 pub const MAX_PART_COUNT: u32 = 10_000;
 /// The operations of a batch, and the garbage IDs of an acknowledgement.
 pub const MAX_BATCH_ITEMS: usize = 1000;
-/// How far an imported revision may exceed its bucket's `version_base`. A recovery and an export skip
-/// this many versions.
+/// How far an imported revision may exceed its bucket's `version_base` at cluster version 6.
 pub const MAX_IMPORTED_COUNTER: u64 = 1 << 44;
 /// Leaves half of the versions for the writes that follow.
 pub const MAX_VERSION_FLOOR: u64 = 1 << 52;
@@ -22,8 +21,7 @@ pub const MAX_VERSION_FLOOR: u64 = 1 << 52;
 pub const MAX_RESTORED_VERSION_FLOOR: u64 = (1 << 53) - (1 << 46);
 /// The lowest `version_floor` in an export.
 pub const MIN_RESTORED_VERSION_FLOOR: u64 = 1 << 45;
-/// A deleted bucket that may have imported locations counts as having reached this version. It is above the skip of a
-/// shard's recovery, and below that of a controller's recovery, which can lose the bucket's successor.
+/// A deleted bucket that may have imported locations counts as having reached this version.
 pub const IMPORTED_LOCATIONS_VERSION: u64 = MAX_IMPORTED_COUNTER + (1 << 40);
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// A frame's limit, less room for a request's header and a position. A receiver closes the connection on a larger frame.

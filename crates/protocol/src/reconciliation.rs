@@ -10,11 +10,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_IMPORTED_COUNTER, MIN_RESTORED_VERSION_FLOOR};
+use crate::limits::MAX_IMPORTED_COUNTER;
 use crate::{BucketId, BucketLayout, BucketState, Position, Rejection};
 
-/// Exceeds the counters that lost recreations of a bucket add to its versions. After seven eras, those are still below
-/// the floor of an earlier export.
+/// What each recovery of the controller by 0.3.0 adds to the versions of the existing buckets.
 const VERSIONS_PER_CATALOG_ERA: u64 = 1 << 41;
 
 /// The bucket IDs of the committed catalog.
@@ -56,26 +55,14 @@ impl Rejection {
     pub const RECONCILING: Rejection = Rejection::Overloaded { retry_after_ms: 200 };
 }
 
-/// Returns what a shard adds to the versions of the buckets that existed at its latest reconciliation. A lost import
-/// can have raised its counter to [`MAX_IMPORTED_COUNTER`], and no import raises it further, so that is added only once.
+/// Returns what a shard without a [`crate::RecoveryEpoch`] adds to the versions of the buckets that existed at its latest
+/// reconciliation, as 0.3.0 does.
 pub fn compute_version_offset(shard_era: u64, catalog_era: u64) -> u64 {
     if shard_era + catalog_era == 0 {
         0
     } else {
         MAX_IMPORTED_COUNTER + catalog_era * VERSIONS_PER_CATALOG_ERA
     }
-}
-
-/// Returns the `version_floor` in an export of a bucket with `version_base`, given the cluster's latest eras.
-///
-/// No shard's counter reaches [`MIN_RESTORED_VERSION_FLOOR`]: an import or a recovery raises it to 2^44, each recovery of
-/// the shard by 2^36, each of the controller by 2^41, and the shard's age by less than 2^41.
-///
-/// The floor also exceeds the base of a bucket that takes the name after the controller's next recovery. That base skips
-/// about 2^41 versions per era for the clock, and is at least 2^44 + 2^43 per era.
-pub fn compute_export_floor(version_base: u64, shard_era: u64, catalog_era: u64) -> u64 {
-    let offset = compute_version_offset(shard_era, catalog_era) + catalog_era * VERSIONS_PER_CATALOG_ERA;
-    (version_base + offset).max(catalog_era * MIN_RESTORED_VERSION_FLOOR) + MIN_RESTORED_VERSION_FLOOR
 }
 
 /// Encoded as the lengths of its gaps and runs, which take about two bytes for each run of consecutive IDs.

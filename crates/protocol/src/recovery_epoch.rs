@@ -85,10 +85,15 @@ impl RecoveryEpoch {
         map: &ClusterMap,
         entries: impl IntoIterator<Item = &'a CatalogEntry>,
     ) -> RecoveryEpoch {
-        let published = Self::from_era(map.version / CONTROLLER_COUNTS_PER_ERA);
+        let published = Self::find_published(map);
         // The controller may have taken the first epoch at an upgrade that this node has missed.
         let epoch = published.or_else(|| Self::find_first(map, entries)).unwrap_or(RecoveryEpoch(u8::MAX));
         epoch.max(Self::find_latest_recovery(map).unwrap_or_default())
+    }
+
+    /// Returns the controller's epoch as of `map`. It is `None` in epoch 0, and below cluster version 7.
+    pub fn find_published(map: &ClusterMap) -> Option<RecoveryEpoch> {
+        Self::from_era(map.version / CONTROLLER_COUNTS_PER_ERA)
     }
 
     pub fn find_latest_recovery(map: &ClusterMap) -> Option<RecoveryEpoch> {

@@ -11,10 +11,10 @@ use tokio::sync::mpsc;
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
     BucketInfo, Error, ErrorCode, Feature, ListObjects, ListVersions, ObjectVersion, Timestamp, VersionPage,
-    compute_export_floor,
 };
 use zonemeta_storage::OsFileSystem;
 
+use super::floors::{Source, fetch_export_floor};
 use super::format::{
     Bucket, FORMAT_VERSION, Header, Line, LineReader, MIN_FORMAT_VERSION, Object, PREVIOUS_FORMAT_VERSION,
     encode_creation_token,
@@ -84,7 +84,7 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
         (Some(file), header, start, hold)
     } else {
         let file = create_file(&arguments.file)?;
-        let result = start_export(&client, timeout, &arguments).await;
+        let result = start_export(session, &client, timeout, &arguments).await;
         if result.is_err() && file.is_some() {
             std::fs::remove_file(&arguments.file)?;
         }
@@ -121,6 +121,7 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
 
 /// Returns the header of a new export, once its hold has started.
 async fn start_export(
+    session: &Session,
     client: &Client,
     timeout: Duration,
     arguments: &ExportArguments,
@@ -137,8 +138,15 @@ async fn start_export(
         let requirement = if is_upgraded { "the read-write role" } else { "`zonemeta admin upgrade`" };
         print_notice(format_args!("The export holds no garbage, because that needs {requirement}."));
     }
+    let source = if is_upgraded { Some(Source::fetch(session).await?) } else { None };
     Ok((
-        Header { format_version, started_at, buckets, hold: hold.as_ref().map(ExportHold::build_record) },
+        Header {
+            format_version,
+            started_at,
+            buckets,
+            source,
+            hold: hold.as_ref().map(ExportHold::build_record),
+        },
         hold,
     ))
 }
@@ -146,12 +154,8 @@ async fn start_export(
 /// Returns all buckets, sorted by name.
 async fn list_source_buckets(session: &Session, options: Options) -> Result<Vec<SourceBucket>> {
     let buckets = list_buckets(&session.client, options).await?;
-    let (shard_era, catalog_era) = crate::recover::fetch_eras(session).await?;
-    let add_floor = |(name, info): (String, BucketInfo)| {
-        let export_floor = compute_export_floor(info.version_base, shard_era, catalog_era);
-        SourceBucket { name, info, export_floor }
-    };
-    Ok(buckets.into_iter().map(add_floor).collect())
+    let export_floor = fetch_export_floor(session, options).await?;
+    Ok(buckets.into_iter().map(|(name, info)| SourceBucket { name, info, export_floor }).collect())
 }
 
 /// Returns `None` for standard output.

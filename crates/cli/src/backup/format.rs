@@ -41,6 +41,8 @@ pub struct Header {
     pub buckets: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hold: Option<HoldRecord>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source: Option<super::floors::Source>,
 }
 
 /// The garbage hold that the source had before the first object was read.
@@ -91,6 +93,10 @@ pub struct Object {
 }
 
 impl Object {
+    pub fn get_revision(&self) -> u64 {
+        self.revision.unwrap_or(self.version)
+    }
+
     pub fn new(bucket: String, ObjectVersion { key, is_delete_marker, record, .. }: ObjectVersion) -> Object {
         let Record { version, revision, modified_at, content } = record;
         let ObjectContent { size, checksum, locations, metadata } = content;

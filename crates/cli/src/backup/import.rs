@@ -11,19 +11,20 @@ use anyhow::{Context, Result, ensure};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use zonemeta_client::{Client, Completion, Options};
-use zonemeta_protocol::limits::{MAX_RESTORED_VERSION_FLOOR, validate_range};
+use zonemeta_protocol::limits::validate_range;
 use zonemeta_protocol::{
     BucketInfo, BucketOptions, BucketUpdate, Error, ErrorCode, Mutation, Operation, Output, Timestamp,
     WriteTarget,
 };
 
-use super::format::{Bucket, Header, Line, LineReader, Object};
+use super::floors::ImportFloors;
+use super::format::{Bucket, Header, Line, LineReader, Object, encode_creation_token};
 use super::progress::Progress;
 use super::range::{RangeArguments, RangeFilter};
 use super::restorability::{check_restorability, read_final_time};
 use super::retention::extend_retention;
 use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
-use crate::catalog::fetch_bucket;
+use crate::catalog::{fetch_bucket, fetch_entry};
 use crate::output::{print_json, print_line, print_notice};
 use crate::session::Session;
 
@@ -48,6 +49,9 @@ pub struct ImportArguments {
     /// State that every location still holds its bytes, although no garbage hold has kept them
     #[arg(long)]
     assume_bytes_exist: bool,
+    /// The latest inventory.toml of the exported cluster. New versions then exceed all that it has assigned
+    #[arg(long, value_name = "FILE")]
+    source_inventory: Option<PathBuf>,
     #[command(flatten)]
     range: RangeArguments,
 }
@@ -74,6 +78,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
             arguments.range.clone(),
         )
         .await?,
+        floors: ImportFloors::new(session, arguments.source_inventory.as_ref())?,
         checked_header: None,
         final_time,
         creation_tokens: HashMap::new(),
@@ -152,6 +157,7 @@ struct Importer {
     options: Options,
     restore_deleted: bool,
     filter: Option<RangeFilter>,
+    floors: ImportFloors,
     /// The header whose hold must last until the import ends.
     checked_header: Option<Header>,
     /// The `restorable_until` of the `end` line.
@@ -193,6 +199,9 @@ impl Importer {
         while let Some(line) = reader.read_line()? {
             let line_number = reader.line_number;
             self.check_hold(&line, arguments)?;
+            if let Line::Header(header) = &line {
+                self.floors.record_header(header)?;
+            }
             if let Line::Bucket(bucket) = &line
                 && previous_bucket
                     .replace(bucket.clone())
@@ -216,8 +225,12 @@ impl Importer {
                 Line::Bucket(_) if self.filter.is_some() => {}
                 Line::Bucket(bucket) => {
                     let name = bucket.name.clone();
-                    let result =
-                        Handle::current().block_on(create_bucket(&self.client, self.options, bucket));
+                    let result = Handle::current().block_on(create_bucket(
+                        &self.client,
+                        self.options,
+                        &mut self.floors,
+                        bucket,
+                    ));
                     let creation_token = result.map_err(|error| add_line_context(line_number, error))?;
                     self.creation_tokens.insert(name, creation_token);
                 }
@@ -300,6 +313,10 @@ impl Importer {
         creation_token: u64,
         object: Object,
     ) -> Result<()> {
+        if self.floors.needs_later_epoch(object.get_revision()) {
+            let result = Handle::current().block_on(self.floors.prepare_revision(object.get_revision()));
+            result.map_err(|error| add_line_context(line_number, error))?;
+        }
         let (bucket, key, version) = object.into_import(self.restore_deleted);
         if *self.current_bucket.borrow() != bucket {
             self.current_bucket.send_replace(bucket.clone());
@@ -433,13 +450,14 @@ fn check_versioning(name: &str, bucket: &BucketInfo, versioning: bool) -> Result
 async fn create_bucket(
     client: &Client,
     call_options: Options,
-    Bucket { name, stripe_count, stripe_depth, versioning, version_floor, .. }: Bucket,
+    floors: &mut ImportFloors,
+    Bucket { name, stripe_count, stripe_depth, versioning, version_floor, creation_token }: Bucket,
 ) -> Result<u64> {
-    let options = BucketOptions {
-        versioning,
-        version_floor: version_floor.min(MAX_RESTORED_VERSION_FLOOR),
-        stripe_depth: stripe_depth.unwrap_or(0),
-    };
+    let current = fetch_entry(client, call_options, name.clone()).await?.current;
+    let is_exported_bucket =
+        current.is_some_and(|bucket| Some(encode_creation_token(&bucket)) == creation_token);
+    let version_floor = if is_exported_bucket { 0 } else { floors.prepare_floor(version_floor).await? };
+    let options = BucketOptions { versioning, version_floor, stripe_depth: stripe_depth.unwrap_or(0) };
     let creation = Operation::CreateBucket { bucket: name.clone(), stripe_count, options };
     let existing = match client.execute(creation, call_options).await {
         Ok(_) | Err(Error { code: ErrorCode::BucketExists, .. }) => {
@@ -452,7 +470,7 @@ async fn create_bucket(
         Err(error) => return Err(error.into()),
     };
     check_versioning(&name, &existing, versioning)?;
-    if existing.version_base < version_floor {
+    if existing.version_base < version_floor && !floors.is_floor_passed(version_floor) {
         print_notice(format_args!(
             "Bucket {name} exists with a lower version_floor, so keys that the file lacks keep this cluster's versions."
         ));

@@ -1,6 +1,7 @@
 //! `zonemeta export` and `zonemeta import`.
 
 mod export;
+mod floors;
 mod format;
 mod hold;
 mod import;

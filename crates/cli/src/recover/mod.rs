@@ -16,8 +16,7 @@ use zonemeta_client::recovery::{
     fetch_whole_map,
 };
 use zonemeta_protocol::{
-    ClusterMap, Error, ErrorCode, NodeId, NodeInfo, Operation, Output, Position, Reply, RequestBody,
-    ShardDescriptor, ShardId,
+    ClusterMap, Error, ErrorCode, NodeId, NodeInfo, Operation, Output, Position, Reply, RequestBody, ShardId,
 };
 
 use self::report::{Outcome, ShardReport};
@@ -153,8 +152,8 @@ pub async fn call_node(session: &Session, node_id: NodeId, body: RequestBody) ->
     }
 }
 
-/// Returns the latest era of any shard, and that of the controller.
-pub async fn fetch_eras(session: &Session) -> Result<(u64, u64)> {
+/// Returns the map of the first live node that answers.
+pub async fn fetch_map(session: &Session) -> Result<ClusterMap, Error> {
     let call_node = async |node_id, body| call_node(session, node_id, body).await;
     let nodes = session.client.get_status().await?.nodes;
     let mut result = Err("no node answers".to_owned());
@@ -164,9 +163,7 @@ pub async fn fetch_eras(session: &Session) -> Result<(u64, u64)> {
             break;
         }
     }
-    let map = result.map_err(|message| Error::new(ErrorCode::RetryLater, message))?;
-    let shard_era = map.shards.iter().map(ShardDescriptor::get_era).fold(0, u64::max);
-    Ok((shard_era, map.controller.get_era()))
+    result.map_err(|message| Error::new(ErrorCode::RetryLater, message))
 }
 
 /// Plans the shards. Unless this is a dry run, it also takes an epoch and stops them.

@@ -1,0 +1,157 @@
+//! Keeps the versions of a restored bucket above all that its source has assigned.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use zonemeta_client::Options;
+use zonemeta_protocol::{ClusterId, RecoveryEpoch};
+use zonemeta_provisioning::Inventory;
+
+use super::format::Header;
+use crate::catalog::list_entries;
+use crate::epochs::{advance_epoch, fetch_epoch, wait_for_shards};
+use crate::output::print_notice;
+use crate::session::Session;
+
+/// Without `--source-inventory`, an import allows for this many epochs that the source has taken since the export.
+const ASSUMED_EPOCH_COUNT: u8 = 7;
+
+/// The cluster that an export was read from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Source {
+    #[serde(with = "zonemeta_server::quoted_id")]
+    cluster_id: ClusterId,
+    /// Where the export found that cluster's inventory.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    inventory: Option<String>,
+}
+
+impl Source {
+    pub async fn fetch(session: &Session) -> Result<Source> {
+        let path = std::path::absolute(&session.inventory_path)?;
+        let mut source = Source { cluster_id: session.fetch_cluster_id().await?, inventory: None };
+        source.inventory = source.find_epoch(&path).and(path.to_str().map(str::to_owned));
+        Ok(source)
+    }
+
+    /// Returns `None` unless `path` is an inventory of this cluster.
+    fn find_epoch(&self, path: &Path) -> Option<RecoveryEpoch> {
+        let inventory = path.is_file().then(|| Inventory::load(path))?.ok()?;
+        (inventory.cluster_id == self.cluster_id).then_some(inventory.epoch)
+    }
+}
+
+/// Returns the `version_floor` of an export: the first version after the cluster's epoch.
+pub async fn fetch_export_floor(session: &Session, options: Options) -> Result<u64> {
+    let epoch = match fetch_epoch(&session.client).await? {
+        Some(epoch) => epoch,
+        None => {
+            let entries = list_entries(&session.client, options).await?;
+            RecoveryEpoch::find_latest(&crate::recover::fetch_map(session).await?, &entries)
+        }
+    };
+    Ok(epoch.get_versions().end() + 1)
+}
+
+/// Chooses the floors of an import's buckets, and moves the target to the epochs that its lines need.
+pub struct ImportFloors {
+    session: Session,
+    source_inventory: Option<Inventory>,
+    header: Option<Header>,
+    /// The target is known to accept floors and revisions up to this one, or to have no epochs.
+    accepted_floor: u64,
+    is_assumption_printed: bool,
+}
+
+impl ImportFloors {
+    pub fn new(session: &Session, source_inventory: Option<&PathBuf>) -> Result<ImportFloors> {
+        Ok(ImportFloors {
+            session: session.clone(),
+            source_inventory: source_inventory.map(|path| Inventory::load(path)).transpose()?,
+            header: None,
+            accepted_floor: RecoveryEpoch::default().get_max_floor(),
+            is_assumption_printed: false,
+        })
+    }
+
+    pub fn record_header(&mut self, header: &Header) -> Result<()> {
+        if let (Some(inventory), Some(source)) = (&self.source_inventory, &header.source) {
+            ensure!(
+                inventory.cluster_id == source.cluster_id,
+                "--source-inventory is for cluster {}; expected cluster {}, which the file was exported from",
+                inventory.cluster_id,
+                source.cluster_id
+            );
+        }
+        self.header = Some(header.clone());
+        Ok(())
+    }
+
+    /// Returns the floor for a new bucket whose line has `file_floor`. The target accepts it.
+    pub async fn prepare_floor(&mut self, file_floor: u64) -> Result<u64> {
+        let source_epoch = self.find_source_epoch(file_floor).await?;
+        let floor = source_epoch.map_or(0, |epoch| epoch.get_versions().end() + 1).max(file_floor);
+        self.accept_floor("the version_floor above the source's versions", floor).await?;
+        Ok(floor)
+    }
+
+    /// Whether every bucket of the target assigns versions above `floor`, a result of [`ImportFloors::prepare_floor`].
+    pub fn is_floor_passed(&self, floor: u64) -> bool {
+        self.accepted_floor < u64::MAX
+            && floor <= *RecoveryEpoch::from_version(self.accepted_floor).get_versions().start()
+    }
+
+    /// Whether [`ImportFloors::prepare_revision`] must precede the import of `revision`. One wrong number in a file
+    /// without a header must not use up the cluster's epochs, so the shard refuses it.
+    pub fn needs_later_epoch(&self, revision: u64) -> bool {
+        revision > self.accepted_floor && self.header.is_some()
+    }
+
+    pub async fn prepare_revision(&mut self, revision: u64) -> Result<()> {
+        self.accept_floor("revision", revision).await
+    }
+
+    /// Returns the latest epoch that the source can have reached by now, unless `file_floor` covers it.
+    async fn find_source_epoch(&mut self, file_floor: u64) -> Result<Option<RecoveryEpoch>> {
+        let named_epoch = self.source_inventory.as_ref().map(|inventory| inventory.epoch);
+        let Some(Header { source, .. }) = &self.header else { return Ok(named_epoch) };
+        let mut known_epoch = named_epoch;
+        if let Some(source) = source {
+            // In the source itself, a new bucket is above every earlier one of its name.
+            if named_epoch.is_some() || source.cluster_id == self.session.fetch_cluster_id().await? {
+                return Ok(named_epoch);
+            }
+            known_epoch = source.inventory.as_ref().and_then(|path| source.find_epoch(Path::new(path)));
+        }
+        let export_epoch = RecoveryEpoch::from_version(file_floor.saturating_sub(1));
+        let assumed_epoch = RecoveryEpoch(export_epoch.0.saturating_add(ASSUMED_EPOCH_COUNT));
+        if known_epoch.is_none() && !std::mem::replace(&mut self.is_assumption_printed, true) {
+            print_notice(format_args!(
+                "The source's inventory is unknown, so new versions exceed those of its recovery epochs up to \
+                 {assumed_epoch}. If it has reached a later one, run `zonemeta admin advance-epoch` until this cluster is \
+                 beyond it, before any write."
+            ));
+        }
+        Ok(known_epoch.max(Some(assumed_epoch)))
+    }
+
+    async fn accept_floor(&mut self, parameter: &str, floor: u64) -> Result<()> {
+        if floor <= self.accepted_floor {
+            return Ok(());
+        }
+        let Some(mut epoch) = fetch_epoch(&self.session.client).await? else {
+            self.accepted_floor = u64::MAX;
+            return Ok(());
+        };
+        let min_epoch = RecoveryEpoch::from_floor(parameter, floor)?;
+        if epoch < min_epoch {
+            epoch = advance_epoch(&self.session, min_epoch).await?;
+            print_notice(format_args!("The cluster has moved to recovery epoch {epoch}."));
+        }
+        wait_for_shards(&self.session, min_epoch).await?;
+        self.accepted_floor = min_epoch.get_max_floor();
+        Ok(())
+    }
+}
