@@ -5,6 +5,7 @@
 //! most 256 locations of a key between its deletes, because the model never forgets one.
 
 mod garbage;
+mod holds;
 mod observation;
 mod search;
 mod state;
@@ -16,6 +17,7 @@ use zonemeta_protocol::{
     Error, GarbageEntry, MonotonicTime, ObjectVersion, Operation, Output, Part, Timestamp, UploadSummary,
 };
 
+pub use self::holds::check_garbage_holds;
 pub use self::observation::get_request_id;
 use self::observation::{Observation, Step, collect_steps};
 use self::state::KeyState;

@@ -13,6 +13,7 @@ mod durable_files;
 mod faults;
 mod foreign_clusters;
 mod grpc;
+mod holds;
 mod http;
 mod http_backlog;
 mod http_buckets;

@@ -41,7 +41,7 @@ fn list_disk_directories(cluster_directory: &Path) -> Vec<PathBuf> {
 }
 
 fn export_cluster(cluster: &DevCluster) -> String {
-    cluster.run_cli(&["export", "-", "--timeout", "100s"]).expect_success()
+    cluster.run_cli(&["export", "-", "--no-hold", "--timeout", "100s"]).expect_success()
 }
 
 /// Returns the values of the lines of one kind, such as `object`.
@@ -114,7 +114,9 @@ fn check_new_versions(client: &HttpClient, objects: &[Value]) {
 
 fn check_import(export_path: &Path, objects: &[Value]) {
     let cluster = DevCluster::start(3);
-    cluster.run_cli(&["import", export_path.to_str().unwrap(), "--timeout", "100s"]).expect_success();
+    cluster
+        .run_cli(&["import", export_path.to_str().unwrap(), "--assume-bytes-exist", "--timeout", "100s"])
+        .expect_success();
     assert!(parse_export_lines(&export_cluster(&cluster), "object") == objects);
 }
 

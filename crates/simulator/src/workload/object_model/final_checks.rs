@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zonemeta_checker::{BucketContents, check_object_model, get_request_id};
+use zonemeta_checker::{BucketContents, check_garbage_holds, check_object_model, get_request_id};
 use zonemeta_client::Options;
 use zonemeta_protocol::{
     CatalogEntry, ControlRequest, ControlResponse, Error, ErrorCode, GarbageEntry, ListGarbage, ListObjects,
@@ -24,6 +24,7 @@ const PURGE_TIMEOUT: Nanos = 150 * SECOND;
 
 impl World {
     pub fn check_model_buckets(&mut self) -> CheckResult {
+        self.release_all_holds()?;
         for index in 0..self.model.buckets.len() {
             // An unfinished deletion would otherwise remove the bucket after its creation has failed.
             if self.model.buckets[index].name == RECREATED_BUCKET {
@@ -48,8 +49,11 @@ impl World {
             // Faults can delay the upgrade of a node until the end of the run.
             history.upgraded_at.0 = self.scenario.upgrade_time.map_or(0, |_| u64::MAX);
             history.final_contents = contents.clone();
-            let report =
-                check_object_model(history).map_err(|violation| format!("bucket {name}: {violation}"))?;
+            let describe_violation = |violation| format!("bucket {name}: {violation}");
+            let report = check_object_model(history).map_err(describe_violation)?;
+            let held_count =
+                check_garbage_holds(&self.model.holds.calls, name, history).map_err(describe_violation)?;
+            self.activity.add_count("model_locations_held", held_count);
             self.activity.add_count("model_keys_linearized", report.linearized_key_count);
             self.activity.add_count("model_keys_unresolved", report.unresolved_key_count);
             if name == RECREATED_BUCKET && self.scenario.outcome_retention <= MAX_PURGED_RETENTION {

@@ -2,6 +2,7 @@
 //! are checked against the reference model.
 
 mod final_checks;
+mod holds;
 mod operations;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,6 +12,7 @@ use zonemeta_protocol::{
     BucketOptions, ErrorCode, Location, Mutation, Operation, Output, PartReference, RequestId, Timestamp,
 };
 
+use self::holds::HoldWorkload;
 use crate::random::Random;
 use crate::time::ORIGIN_WALL_MS;
 
@@ -48,6 +50,7 @@ pub struct ModelWorkload {
     /// The writes whose outcome is unknown.
     unresolved_writes: VecDeque<Operation>,
     location_count: u64,
+    holds: HoldWorkload,
 }
 
 impl ModelBucket {
@@ -130,7 +133,7 @@ impl ModelWorkload {
             };
             buckets.extend(random.draw_bool(0.4).then_some(bucket));
         }
-        ModelWorkload { buckets, ..ModelWorkload::default() }
+        ModelWorkload { buckets, holds: HoldWorkload::generate(random), ..ModelWorkload::default() }
     }
 
     pub fn is_enabled(&self) -> bool {
@@ -139,6 +142,10 @@ impl ModelWorkload {
 
     /// Takes a call on one of the model's buckets. Returns any other call, without those buckets in its output.
     pub fn record_call(&mut self, mut call: RecordedCall) -> Option<RecordedCall> {
+        if matches!(call.operation, Operation::GarbageHold(_)) {
+            self.holds.calls.push(call);
+            return None;
+        }
         if let Ok(Output::Buckets(buckets)) = &mut call.result {
             buckets.retain(|bucket| !BUCKET_NAMES.contains(&&bucket.name[..]));
         }

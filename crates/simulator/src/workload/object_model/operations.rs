@@ -25,6 +25,9 @@ impl ModelWorkload {
         }
         let bucket_index = random.draw_index(self.buckets.len());
         let bucket = &mut self.buckets[bucket_index];
+        if let Some(operation) = self.holds.generate_operation(random, bucket.name) {
+            return operation;
+        }
         let is_recreated = bucket.name == RECREATED_BUCKET;
         let key = random.choose_item(&KEYS[..if is_recreated { 1 } else { KEYS.len() }]);
         let is_updated = bucket.first_update_index.is_some_and(|index| bucket.history.calls.len() >= index);
