@@ -143,6 +143,54 @@ async fn serve_objects_versions_and_garbage() {
 }
 
 #[tokio::test]
+async fn update_metadata_and_check_revisions() {
+    let cluster = get_shared_cluster();
+    let mut client = MetadataClient::new(connect_channel(&cluster).await);
+    let (bucket, key) = (&cluster.connect_http(0).create_bucket(), "key");
+    let [old, new] = ["old", "new"].map(|name| [(name.to_owned(), "value".to_owned())]);
+    let version =
+        call_method!(client.put_object(PutObjectRequest { bucket: bucket, key: key, metadata: old }))
+            .unwrap()
+            .version;
+    let updated = call_method!(client.update_metadata(UpdateMetadataRequest {
+        bucket: bucket,
+        key: key,
+        set: new.clone(),
+        if_revision: version
+    }));
+    assert_eq!(updated.unwrap().version, version);
+    let removal = UpdateMetadataRequest {
+        bucket: bucket.into(),
+        key: key.into(),
+        remove: vec!["old".into()],
+        ..Default::default()
+    };
+    let batch =
+        call_method!(client.batch_update_metadata(BatchUpdateMetadataRequest { requests: [removal] }))
+            .unwrap();
+    let Some(batch_result::Result::MetadataUpdated(updated)) = &batch.results[0].result else {
+        panic!("{batch:?}")
+    };
+    let record = call_method!(client.get_object(GetObjectRequest { bucket: bucket, key: key })).unwrap();
+    assert_eq!((record.revision, record.metadata), (updated.revision, new.into()));
+    for result in [
+        call_method!(client.put_object(PutObjectRequest { bucket: bucket, key: key, if_revision: version })),
+        call_method!(client.delete_object(DeleteObjectRequest {
+            bucket: bucket,
+            key: key,
+            if_revision: version
+        })),
+        call_method!(client.delete_object(DeleteObjectRequest {
+            bucket: bucket,
+            key: key,
+            if_latest_version: version + 1
+        })),
+    ] {
+        assert_error(result, Code::FailedPrecondition, "precondition_failed");
+    }
+}
+
+#[tokio::test]
 async fn serve_uploads_and_batches() {
     let cluster = get_shared_cluster();
     let mut client = MetadataClient::new(connect_channel(&cluster).await);
@@ -204,7 +252,7 @@ async fn serve_uploads_and_batches() {
         call_method!(client.batch_get_objects(BatchGetRequest { requests: gets })),
     ];
     let describe_result = |result: BatchResult| match result.result.unwrap() {
-        batch_result::Result::MetadataUpdated(_) => unreachable!("the batch has no update"),
+        batch_result::Result::MetadataUpdated(_) => "updated".to_owned(),
         batch_result::Result::Record(record) => format!("size {}", record.size),
         batch_result::Result::Written(_) => "written".to_owned(),
         batch_result::Result::Error(error) => error.code,

@@ -10,6 +10,7 @@ mod delayed_commands;
 mod dev;
 mod disks;
 mod durable_files;
+mod edits;
 mod faults;
 mod foreign_clusters;
 mod grpc;

@@ -6,11 +6,11 @@ use crate::cluster::get_shared_cluster;
 use crate::http::{HttpClient, generate_bucket_name, get_array, get_string, merge_fields};
 use crate::process::{PROGRAM, run_command};
 
-fn build_locations(volume_id: u64) -> Value {
+pub fn build_locations(volume_id: u64) -> Value {
     json!([{ "volume_id": volume_id, "blob_id": "ab" }])
 }
 
-fn create_versioned_bucket(client: &HttpClient) -> String {
+pub fn create_versioned_bucket(client: &HttpClient) -> String {
     let bucket = generate_bucket_name();
     client.call_operation("create_bucket", json!({ "bucket": bucket, "versioning": true })).expect_success();
     bucket
@@ -28,7 +28,7 @@ fn list_entries(client: &HttpClient, operation: &str, mut request: Value, field:
 }
 
 /// Acknowledges all garbage, and returns its volume IDs in order.
-fn collect_garbage(client: &HttpClient, bucket: &str) -> Vec<u64> {
+pub fn collect_garbage(client: &HttpClient, bucket: &str) -> Vec<u64> {
     let entries =
         list_entries(client, "list_garbage", json!({ "bucket": bucket, "min_age_ms": 0 }), "entries");
     let garbage_ids: Vec<_> = entries.iter().map(|entry| &entry["garbage_id"]).collect();
