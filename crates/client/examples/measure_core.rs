@@ -141,5 +141,6 @@ fn build_map() -> ClusterMap {
         nodes: (1..=NODE_COUNT).map(build_node).collect(),
         controller: ShardDescriptor { id: ShardId::CONTROLLER, ..build_shard(0) },
         shards: (0..shard_count).map(build_shard).collect(),
+        ..ClusterMap::default()
     }
 }

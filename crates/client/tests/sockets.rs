@@ -50,8 +50,14 @@ async fn start_nodes(behaviors: &[Behavior]) -> ClientConfig {
         ..ShardDescriptor::default()
     };
     let controller = ShardDescriptor { id: ShardId::CONTROLLER, ..shard.clone() };
-    let map =
-        Arc::new(ClusterMap { cluster_id: ClusterId(1), version: 1, nodes, controller, shards: vec![shard] });
+    let map = Arc::new(ClusterMap {
+        cluster_id: ClusterId(1),
+        version: 1,
+        nodes,
+        controller,
+        shards: vec![shard],
+        ..ClusterMap::default()
+    });
     for ((listener, &behavior), node) in listeners.into_iter().zip(behaviors).zip(&map.nodes) {
         let node_id = if behavior == Behavior::ServeAsOtherNode { NodeId(99) } else { node.id };
         let map = Arc::clone(&map);

@@ -9,8 +9,8 @@ use zonemeta_placement::{
 };
 use zonemeta_protocol::limits::validate_range;
 use zonemeta_protocol::{
-    ClusterChange, ClusterSettings, Error, ErrorCode, MAX_NODE_COUNT, MapDelta, MonotonicTime, NodeId,
-    NodeInfo, NodeMode, NodePlacement, PlacementStatus, ShardId, Traffic,
+    ClusterChange, ClusterSettings, Error, ErrorCode, MapDelta, MonotonicTime, NodeId, NodeInfo, NodeMode,
+    NodePlacement, PlacementStatus, ShardId, Traffic, get_max_node_count,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 
@@ -144,7 +144,12 @@ impl ControlMachine {
                 }
                 None if !zones.contains(zone) => format!("zone is {zone:?}; expected one of {zones:?}"),
                 None => {
-                    validate_range("the number of nodes", nodes.len() + 1, 1, MAX_NODE_COUNT)?;
+                    validate_range(
+                        "the number of nodes",
+                        nodes.len() + 1,
+                        1,
+                        get_max_node_count(self.cluster_version),
+                    )?;
                     self.validate_voter_zones(&info, &nodes)?;
                     nodes.push(info.clone());
                     let mode = if is_removed { NodeMode::Decommissioning } else { NodeMode::Active };

@@ -7,18 +7,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zonemeta_placement::{PlannerInput, PlannerSettings, plan_changes};
+use zonemeta_protocol::codec::Tagged;
 use zonemeta_protocol::limits::{validate_bucket_name, validate_key};
 use zonemeta_protocol::{
-    ClusterSettings, Directives, Error, LoadReport, MonotonicTime, NodeId, NodeInfo, NodeMode, PlannedAction,
-    PlannedChange, Reconfiguration, ShardChange, ShardDescriptor, ShardId, ShardLoad, SplitPoint,
-    SplitProgress,
+    ClusterSettings, Directives, Error, Feature, LoadReport, MonotonicTime, NodeId, NodeInfo, NodeMode,
+    PlannedAction, PlannedChange, Reconfiguration, ShardChange, ShardDescriptor, ShardId, ShardLoad,
+    SplitPoint, SplitProgress, validate_failure_domain,
 };
 use zonemeta_replication::MachineContext;
 
 use crate::load_trend::LoadTrend;
 use crate::machine::{ControlMachine, ReadResult, start_read};
 use crate::rows;
-use crate::topology::MapChange;
+use crate::topology::{FailureDomainChange, MapChange};
 
 /// The next plan waits this long for the changes of the last. A change that has no effect is never confirmed.
 const DIRECTIVE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -110,6 +111,7 @@ impl ControlMachine {
         let report_delay = self.get_idle_delay(now);
         let mut changes =
             Vec::from_iter(self.find_address_change(now, &report).filter(|_| has_applied_registration));
+        changes.extend(self.find_failure_domain_change(&report).filter(|_| has_applied_registration));
         if (has_applied_registration || self.measurements.has_reported(report.node_id))
             && !report.is_unreachable
             && self.topology.get_map().find_node(report.node_id).is_some()
@@ -138,6 +140,9 @@ impl ControlMachine {
         self.change_map(changes);
         Ok(Directives {
             map_delta: report.node.and_then(|node| self.topology.find_delta(node.map_version)),
+            failure_domains: report.node.and_then(|node| {
+                self.topology.get_map().failure_domains.find_changes(node.failure_domain_version)
+            }),
             map_version: self.topology.get_map().version,
             catalog_version: self.catalog.counters.catalog_version,
             cluster_version: self.cluster_version,
@@ -167,6 +172,23 @@ impl ControlMachine {
             && info.validate().is_ok()
             && map.nodes.iter().all(|node| node.address != *address || !report.is_unreachable);
         is_accepted.then(|| MapChange::Node { mode: self.topology.get_mode(info.id), info })
+    }
+
+    fn find_failure_domain_change(&self, report: &LoadReport) -> Option<MapChange> {
+        let (map, node_id, name) =
+            (self.topology.get_map(), report.node_id, report.failure_domain.as_deref());
+        let is_accepted = report.node.is_some()
+            && name != map.failure_domains.find_name(node_id)
+            && Feature::TaggedMessages.is_enabled(self.cluster_version)
+            && !report.is_unreachable
+            && map.find_node(node_id).is_some()
+            && name.is_none_or(|name| validate_failure_domain(name).is_ok());
+        is_accepted.then(|| {
+            MapChange::FailureDomain(Tagged(FailureDomainChange {
+                node_id,
+                name: report.failure_domain.clone(),
+            }))
+        })
     }
 
     fn get_max_idle_delay(&self) -> Duration {

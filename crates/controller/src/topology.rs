@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use zonemeta_protocol::codec::Tagged;
 use zonemeta_protocol::{ClusterMap, MapDelta, NodeId, NodeInfo, NodeMode, ShardDescriptor, ShardId};
 
 /// Keeps a delta with the longest range bounds below the size limit of a response.
@@ -19,6 +20,13 @@ pub(crate) enum MapChange {
     Node { info: NodeInfo, mode: NodeMode },
     RemovedNode(NodeId),
     Shard(ShardDescriptor),
+    FailureDomain(Tagged<FailureDomainChange>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FailureDomainChange {
+    pub node_id: NodeId,
+    pub name: Option<String>,
 }
 
 /// A change replaces the previous one with the same subject.
@@ -26,6 +34,7 @@ pub(crate) enum MapChange {
 pub(crate) enum Subject {
     Node(NodeId),
     Shard(ShardId),
+    FailureDomain(NodeId),
 }
 
 impl MapChange {
@@ -35,6 +44,7 @@ impl MapChange {
                 Subject::Node(*id)
             }
             MapChange::Shard(descriptor) => Subject::Shard(descriptor.id),
+            MapChange::FailureDomain(change) => Subject::FailureDomain(change.node_id),
         }
     }
 }
@@ -74,6 +84,13 @@ impl Topology {
         self.removed_addresses.extend(removed_nodes.map(|node| node.address.clone()));
         Arc::make_mut(&mut self.map).apply_delta(delta);
         for (version, change) in changes {
+            if let MapChange::FailureDomain(change) = &change {
+                Arc::make_mut(&mut self.map).failure_domains.insert_change(
+                    version,
+                    change.node_id,
+                    change.name.clone(),
+                );
+            }
             if let Some(previous) = self.versions.insert(change.get_subject(), version) {
                 self.changes.remove(&previous);
             }
@@ -136,6 +153,7 @@ fn build_delta<'a>(changes: impl Iterator<Item = (&'a u64, &'a MapChange)>) -> O
             MapChange::Node { info, .. } => delta.added_nodes.push(info.clone()),
             MapChange::RemovedNode(node_id) => delta.removed_nodes.push(*node_id),
             MapChange::Shard(descriptor) => delta.descriptors.push(descriptor.clone()),
+            MapChange::FailureDomain(_) => {}
         }
     }
     (delta.version > 0).then_some(delta)

@@ -53,5 +53,11 @@ fn build_page<'a>(map: &ClusterMap, shards: impl Iterator<Item = &'a ShardDescri
         size_bytes <= MAX_PAGE_BYTES
     });
     let (nodes, controller) = (map.nodes.clone(), map.controller.clone());
-    ClusterMap { nodes, controller, shards: shards.cloned().collect(), ..*map }
+    ClusterMap {
+        nodes,
+        controller,
+        shards: shards.cloned().collect(),
+        failure_domains: Default::default(),
+        ..*map
+    }
 }

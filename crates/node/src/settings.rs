@@ -15,6 +15,8 @@ pub struct NodeSettings {
     pub cluster_id: Option<ClusterId>,
     /// The nodes with which the cluster bootstraps. Their addresses override the stored ones.
     pub initial_nodes: Vec<NodeInfo>,
+    /// `None` stands for the host of the node's address.
+    pub failure_domain: Option<String>,
     pub data_directory: PathBuf,
     pub worker_count: usize,
     /// Used only at bootstrap.
@@ -58,6 +60,7 @@ impl NodeSettings {
         NodeSettings {
             node_id,
             initial_nodes,
+            failure_domain: None,
             data_directory,
             worker_count: 1,
             shards_per_node: 16,

@@ -58,5 +58,5 @@ pub fn plan_initial_map(
         })
         .collect();
     let controller = describe_shard(ShardId::CONTROLLER, PositionRange::default(), copysets[0]);
-    Ok(ClusterMap { cluster_id, version: 1, nodes, controller, shards })
+    Ok(ClusterMap { cluster_id, version: 1, nodes, controller, shards, ..ClusterMap::default() })
 }

@@ -1,12 +1,15 @@
-//! A node's entry in the registry, its validation and its failure domain.
+//! A node's entry in the registry, and its validation.
 
 use serde::{Deserialize, Serialize};
 
 use crate::limits::validate_range;
-use crate::{ClusterMap, Error, NodeId};
+use crate::{Error, Feature, NodeId};
 
-pub const MAX_NODE_COUNT: usize = 1000;
-const MAX_ZONE_NAME_BYTES: usize = 63;
+/// Lets a cluster of 1,000 nodes register a whole zone before it removes a lost one.
+pub const MAX_NODE_COUNT: usize = 2000;
+/// A node of release 0.3.0 refuses a larger registry.
+const MAX_NODE_COUNT_AT_VERSION_6: usize = 1000;
+const MAX_NAME_BYTES: usize = 63;
 const MAX_HOST_BYTES: usize = 253;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,50 +32,25 @@ impl NodeInfo {
                  Set listen_address to listen on every interface"
             )));
         }
-        if !(1..=MAX_ZONE_NAME_BYTES).contains(&zone.len()) || !zone.chars().all(is_name_character) {
-            return Err(Error::invalid_argument(format!(
-                "nodes.zone is {zone:?}; expected 1 to {MAX_ZONE_NAME_BYTES} letters, digits, '.', '-' or '_'"
-            )));
-        }
-        Ok(())
-    }
-
-    /// Returns the name that this node shares with the nodes of its zone that one host or rack failure stops too.
-    pub fn get_failure_domain(&self) -> &str {
-        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
-    }
-
-    pub fn shares_failure_domain(&self, other: &NodeInfo) -> bool {
-        self.zone == other.zone && self.get_failure_domain() == other.get_failure_domain()
+        validate_name("nodes.zone", zone)
     }
 }
 
-impl ClusterMap {
-    /// False if the map lacks either node.
-    pub fn are_in_same_zone(&self, first: NodeId, second: NodeId) -> bool {
-        self.find_node(first)
-            .zip(self.find_node(second))
-            .is_some_and(|(first, second)| first.zone == second.zone)
+pub fn get_max_node_count(cluster_version: u32) -> usize {
+    if Feature::TaggedMessages.is_enabled(cluster_version) {
+        MAX_NODE_COUNT
+    } else {
+        MAX_NODE_COUNT_AT_VERSION_6
     }
+}
 
-    /// False if the map lacks either node.
-    pub fn are_in_same_failure_domain(&self, first: NodeId, second: NodeId) -> bool {
-        self.find_node(first)
-            .zip(self.find_node(second))
-            .is_some_and(|(first, second)| first.shares_failure_domain(second))
+pub(crate) fn validate_name(parameter: &str, name: &str) -> Result<(), Error> {
+    if !(1..=MAX_NAME_BYTES).contains(&name.len()) || !name.chars().all(is_name_character) {
+        return Err(Error::invalid_argument(format!(
+            "{parameter} is {name:?}; expected 1 to {MAX_NAME_BYTES} letters, digits, '.', '-' or '_'"
+        )));
     }
-
-    /// Iterates over the other nodes of `node`'s zone in the cyclic order of IDs, those of its own failure domain last.
-    /// The n-th of a domain's consecutive nodes starts n nodes later, so that they do not all prefer the same ones.
-    pub fn iter_zone_neighbors<'a>(&'a self, node: &'a NodeInfo) -> impl Iterator<Item = &'a NodeInfo> {
-        let (lower, higher) = self.nodes.split_at(self.nodes.partition_point(|other| other.id < node.id));
-        let others =
-            higher.iter().chain(lower).filter(|other| other.zone == node.zone && other.id != node.id);
-        let offset = others.clone().rev().take_while(|other| other.shares_failure_domain(node)).count();
-        let independent = others.clone().filter(|other| !other.shares_failure_domain(node));
-        let colocated = others.filter(|other| other.shares_failure_domain(node));
-        independent.clone().skip(offset).chain(independent.take(offset)).chain(colocated)
-    }
+    Ok(())
 }
 
 fn is_name_character(character: char) -> bool {

@@ -44,6 +44,9 @@ pub struct LoadReport {
     pub node: Option<NodeReport>,
     /// The node's own entry in its configuration, from worker 0.
     pub address: Option<String>,
+    /// The node's setting, from worker 0.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub failure_domain: Option<String>,
     /// Whether the process has peers, and no heartbeat of theirs has ever reached it. It may be a copy of the node.
     pub is_unreachable: bool,
     /// Whether the worker has rejected requests for lack of capacity since its previous report.
@@ -73,6 +76,8 @@ impl LoadReport {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {
     pub map_version: u64,
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub failure_domain_version: u64,
     /// The node's [`crate::WIRE_VERSION`].
     pub max_version: u32,
     pub worker_count: u16,
@@ -94,6 +99,9 @@ pub struct NodeReport {
 pub struct Directives {
     /// One page of the changes after [`NodeReport::map_version`], if there are any.
     pub map_delta: Option<MapDelta>,
+    /// The changes after [`NodeReport::failure_domain_version`], if there are any.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub failure_domains: Option<crate::FailureDomains>,
     pub map_version: u64,
     pub catalog_version: u64,
     pub cluster_version: u32,

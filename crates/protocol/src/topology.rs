@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, ERA_SHIFT, NodeId, NodeInfo, Position, PositionRange, ShardId};
+use crate::{ClusterId, ERA_SHIFT, FailureDomains, NodeId, NodeInfo, Position, PositionRange, ShardId};
 
 /// Replaces the voter on `from` by one on `to`, a node of the same zone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +97,9 @@ pub struct ClusterMap {
     pub controller: ShardDescriptor,
     /// Sorted by range. Together the ranges cover every position once.
     pub shards: Vec<ShardDescriptor>,
+    /// Neither stored nor sent with the map. A node gets them from the controller after each start.
+    #[serde(skip)]
+    pub failure_domains: FailureDomains,
 }
 
 /// The changes to the map after some version.

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{ClusterId, Error, MAX_NODE_COUNT, NodeId, NodeInfo, limits};
+use zonemeta_protocol::{
+    ClusterId, Error, MAX_NODE_COUNT, NodeId, NodeInfo, limits, validate_failure_domain,
+};
 use zonemeta_transport::TlsFiles;
 
 const ZONE_COUNT: usize = 3;
@@ -23,6 +25,8 @@ pub struct NodeConfig {
     /// Where the native protocol (TCP) and heartbeats (UDP) bind. Defaults to this node's address in `nodes`.
     pub listen_address: Option<String>,
     pub http_address: String,
+    /// The rack or host that this node shares with others of its zone. Defaults to the host of its address.
+    pub failure_domain: Option<String>,
     pub worker_count: Option<usize>,
     /// Used only when the cluster bootstraps.
     pub shards_per_node: Option<usize>,
@@ -77,6 +81,7 @@ impl NodeConfig {
             data_directory,
             listen_address: None,
             http_address,
+            failure_domain: None,
             worker_count: None,
             shards_per_node: None,
             memory_mib: None,
@@ -111,6 +116,7 @@ impl NodeConfig {
         ensure!(!self.data_directory.as_os_str().is_empty(), "data_directory is empty; expected a path");
         split_address("listen_address", self.get_listen_address())?;
         split_address("http_address", &self.http_address)?;
+        self.failure_domain.as_deref().map_or(Ok(()), validate_failure_domain)?;
         validate_option("worker_count", self.worker_count, 1, 256)?;
         validate_option("shards_per_node", self.shards_per_node, 1, 1024)?;
         validate_option("memory_mib", self.memory_mib, 128, 1 << 26)?;

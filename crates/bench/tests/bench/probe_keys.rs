@@ -28,6 +28,7 @@ fn build_map(shard_count: u32, split_keys: &[&str]) -> ClusterMap {
         nodes: Vec::new(),
         controller,
         shards: shards.collect(),
+        ..ClusterMap::default()
     }
 }
 

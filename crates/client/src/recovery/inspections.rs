@@ -194,6 +194,7 @@ mod tests {
             nodes,
             controller: descriptor,
             shards: vec![],
+            ..ClusterMap::default()
         };
         let choose_voters = |live_ids: &[u16]| {
             let inspections = build_inspections(&Vec::from_iter(live_ids.iter().map(|&id| (id, None))));

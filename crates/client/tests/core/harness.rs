@@ -279,6 +279,7 @@ pub fn build_map() -> ClusterMap {
         nodes: [1, 2, 3].map(build_node).into(),
         controller: build_shard(0, 0, 0),
         shards: vec![build_shard(1, 0, SLOT_COUNT / 2), build_shard(2, SLOT_COUNT / 2, SLOT_COUNT)],
+        ..ClusterMap::default()
     }
 }
 

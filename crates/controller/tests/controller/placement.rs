@@ -56,6 +56,37 @@ fn build_addition(node: NodeInfo) -> ClusterChange {
     ClusterChange::AddNodes(vec![node])
 }
 
+#[test]
+fn store_reported_failure_domains_and_send_their_changes() {
+    let mut controller = Controller::new(3);
+    let send_report = |controller: &mut Controller, node_id, name: Option<&str>, failure_domain_version| {
+        let node = Some(NodeReport {
+            map_version: 1,
+            max_version: WIRE_VERSION,
+            failure_domain_version,
+            ..NodeReport::default()
+        });
+        let report = LoadReport {
+            node_id: NodeId(node_id),
+            node,
+            failure_domain: name.map(str::to_owned),
+            ..LoadReport::default()
+        };
+        match controller.execute_placement(PlacementRequest::Report(report)) {
+            Ok(PlacementResponse::Directives(directives)) => directives.failure_domains,
+            result => panic!("result is {result:?}; expected directives"),
+        }
+    };
+    assert_eq!(send_report(&mut controller, 1, Some("rack 1"), 0), None);
+    send_report(&mut controller, 1, Some("rack-1"), 0);
+    controller.change_leader(3);
+    let mut domains = send_report(&mut controller, 2, None, 0).unwrap();
+    assert_eq!([1, 2].map(|id| domains.find_name(NodeId(id))), [Some("rack-1"), None]);
+    assert_eq!(send_report(&mut controller, 1, Some("rack-1"), domains.version), None);
+    domains.merge_changes(send_report(&mut controller, 1, None, domains.version).unwrap());
+    assert_eq!(domains.find_name(NodeId(1)), None);
+}
+
 /// Lowers the end of `parent` to `start`, and returns the child.
 fn split_descriptor(parent: &mut ShardDescriptor, id: u64, start: Position) -> ShardDescriptor {
     parent.generation += 1;

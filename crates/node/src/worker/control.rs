@@ -146,6 +146,7 @@ impl Worker {
         });
         let node = NodeReport {
             map_version: self.context.map.version,
+            failure_domain_version: self.context.map.failure_domains.version,
             max_version: WIRE_VERSION,
             worker_count: self.node.settings.worker_count as u16,
             core_speed: self.control.core_speed.get_speed(),
@@ -163,6 +164,7 @@ impl Worker {
         LoadReport {
             node_id,
             address: configured.map(|node| node.address.clone()),
+            failure_domain: self.node.settings.failure_domain.clone().filter(|_| self.index == 0),
             is_unreachable,
             node: (self.index == 0).then_some(node),
             is_overloaded: std::mem::take(&mut self.control.is_overloaded),
@@ -212,14 +214,19 @@ impl Worker {
         if directives.map_version <= self.context.map.version {
             self.end_recovery_check();
         }
-        if let Some(delta) = directives.map_delta {
+        if let Some(delta) = &directives.map_delta {
             // The controller uses a node only after it has reported the version of its registration.
             verify_zone(&self.node.settings, &delta.added_nodes)?;
             self.control.next_page_after = (delta.version < directives.map_version).then_some(delta.version);
             if delta.removed_nodes.contains(&self.context.node_id) {
                 tracing::info!("this node is decommissioned, and can be stopped");
             }
-            self.update_map(move |map| map.apply_delta(delta));
+        }
+        if directives.map_delta.is_some() || directives.failure_domains.is_some() {
+            self.update_map(move |map| {
+                map.apply_delta(directives.map_delta.unwrap_or_default());
+                map.failure_domains.merge_changes(directives.failure_domains.unwrap_or_default());
+            });
         }
         for (shard_id, reconfiguration) in directives.reconfigurations {
             let body = RequestBody::Shard(shard_id, ShardRequest::Reconfigure(reconfiguration));

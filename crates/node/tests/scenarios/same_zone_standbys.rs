@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_node::NodeSettings;
-use zonemeta_protocol::NodeId;
+use zonemeta_protocol::{MIN_WIRE_VERSION, NodeId};
 
 use crate::drain::is_drained;
 use crate::harness::*;
@@ -92,6 +92,16 @@ fn promote_no_learner_on_a_stopping_node() {
     cluster.run_for(2 * SECOND);
     assert!(cluster.get_applied_index(target) >= 30, "the learner has not caught up");
     assert_survival_of_zone_loss(&mut cluster, &[target, others[1]]);
+}
+
+#[test]
+fn place_standbys_in_the_other_zones_before_the_upgrade() {
+    let Zones { mut cluster, others, voter, .. } =
+        start_zones(|settings| settings.initial_cluster_version = MIN_WIRE_VERSION);
+    let survivors = others.map(|node_id| cluster.add_node(node_id));
+    let duration = stop_gracefully(&mut cluster, &[voter]);
+    assert!(duration < 1500 * MILLISECOND, "duration={duration:?}");
+    wait_for_standbys(&mut cluster, survivors.into());
 }
 
 #[test]

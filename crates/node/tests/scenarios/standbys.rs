@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_node::NodeSettings;
-use zonemeta_protocol::{NodeId, Rejection};
+use zonemeta_protocol::{FailureDomains, NodeId, Rejection};
 
 use crate::drain::is_drained;
 use crate::harness::*;
@@ -257,6 +257,32 @@ fn stay_writable_if_a_split_is_requested_just_after_the_second_failure() {
     cluster.submit_split(leader);
     cluster.run_for(SECOND);
     assert_writable_within(&mut cluster, SECOND, 2);
+}
+
+/// Gives every running node the map in which `node_ids` have been added to one failure domain.
+pub fn assign_failure_domain(cluster: &mut Cluster, node_ids: &[NodeId]) {
+    let mut domains = FailureDomains::default();
+    node_ids.iter().for_each(|&node_id| domains.insert_change(1, node_id, Some("rack".to_owned())));
+    for node_id in cluster.list_node_ids() {
+        if !cluster[node_id].is_stopped() {
+            let failure_domains = Some(domains.clone());
+            cluster.send_directives(
+                node_id,
+                zonemeta_protocol::Directives { failure_domains, ..Default::default() },
+            );
+        }
+    }
+}
+
+#[test]
+fn keep_standby_in_the_failure_domain_of_its_voter_only_while_the_zone_has_no_other() {
+    let Outage { mut cluster, follower, standbys, .. } = start_outage(|_| ());
+    assign_failure_domain(&mut cluster, &[follower, standbys[1]]);
+    wait_for_standbys(&mut cluster, standbys.into());
+    let independent = cluster.add_node(follower);
+    wait_for_standbys(&mut cluster, vec![standbys[0], independent]);
+    [follower, standbys[1]].into_iter().for_each(|node_id| cluster[node_id].power_off());
+    assert_writable_within(&mut cluster, 2 * SECOND, 2);
 }
 
 #[test]

@@ -325,7 +325,7 @@ fn build_nodes(input: &PlannerInput, zones: &[Vec<usize>]) -> Vec<Node> {
     let mut first_indexes = FxHashMap::default();
     for (index, info) in input.map.nodes.iter().enumerate() {
         nodes[index].failure_domain =
-            *first_indexes.entry((&info.zone, info.get_failure_domain())).or_insert(index);
+            *first_indexes.entry(input.map.get_failure_domain(info)).or_insert(index);
     }
     for (zone, members) in zones.iter().enumerate() {
         members.iter().for_each(|&node| nodes[node].zone = zone);

@@ -28,8 +28,14 @@ fn start_voter(node_id: u16, terms: &[u64]) -> (Replica, ReplicaContext) {
     replayed.log.append_entries(INITIAL_ENTRY.index + 1, build_entries(terms));
     replayed.vote_state.term = 5;
     let controller = ShardDescriptor::default();
-    let map =
-        ClusterMap { cluster_id: ClusterId(1), version: 1, nodes: vec![], controller, shards: vec![shard] };
+    let map = ClusterMap {
+        cluster_id: ClusterId(1),
+        version: 1,
+        nodes: vec![],
+        controller,
+        shards: vec![shard],
+        ..ClusterMap::default()
+    };
     let (settings, view) = Default::default();
     let mut context =
         ReplicaContext::new(node_id, get_disk_id(node_id), settings, engine, view, map.into(), 0);

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use zonemeta_protocol::Feature;
+
 use super::ZoneSearch;
 use crate::ReplicaContext;
 use crate::membership::{Member, Membership};
@@ -16,7 +18,7 @@ const SUBSTITUTION_TIMEOUT: Duration = Duration::from_secs(6);
 
 impl ReplicaContext {
     pub(crate) fn allows_same_zone_standbys(&self) -> bool {
-        self.cluster_version >= zonemeta_protocol::WIRE_VERSION
+        Feature::TaggedMessages.is_enabled(self.cluster_version)
     }
 
     fn may_await_substitutes(&self) -> bool {

@@ -69,6 +69,7 @@ impl NodeConfig {
 
 pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
     let mut settings = NodeSettings::new(config.id, config.nodes.clone(), config.data_directory.clone());
+    settings.failure_domain = config.failure_domain.clone();
     settings.worker_count = compute_worker_count(config);
     settings.shards_per_node = config.shards_per_node.unwrap_or(settings.shards_per_node);
     settings.min_free_bytes = config.min_free_mib.map(|min_free_mib| min_free_mib << 20);
