@@ -35,6 +35,9 @@ pub(crate) struct Catalog {
     pub legacy_counters: Counters,
     /// The era to which [`Catalog::recover_entry`] has moved every entry.
     pub era: u64,
+    /// The time at which the catalog entered `era`. The recovery may have lost the fence or the bucket of any earlier
+    /// request ID.
+    pub recovered_at_ms: u64,
     entries: BTreeMap<String, CatalogEntry>,
     names_by_version: BTreeMap<u64, String>,
     /// The names that have a current bucket, so that a listing skips no deleted names.
@@ -75,8 +78,11 @@ impl Catalog {
     }
 
     pub fn get_entry(&self, name: &str) -> CatalogEntry {
-        let entry = self.entries.get(name).cloned();
-        entry.unwrap_or_else(|| CatalogEntry { name: name.to_owned(), ..CatalogEntry::default() })
+        self.entries.get(name).cloned().unwrap_or_else(|| {
+            let mut entry = CatalogEntry { name: name.to_owned(), ..CatalogEntry::default() };
+            entry.purged.horizon_ms = self.recovered_at_ms;
+            entry
+        })
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = &CatalogEntry> {
@@ -92,7 +98,11 @@ impl Catalog {
         if let Some(bucket) = &mut entry.current {
             bucket.deletion_attempt = self.era << ERA_SHIFT;
             (bucket.deletion_phase, bucket.max_version_counter) = (None, 0);
+            // The shards still have this bucket's outcomes, so only a write without one is refused.
+            entry.fences.raise_floor(Some(zonemeta_protocol::build_uuid(self.recovered_at_ms, [0; 10])));
         } else {
+            (entry.purged.horizon_ms, entry.purged_times) =
+                (entry.purged.horizon_ms.max(self.recovered_at_ms), None);
             entry.purged.max_version = self.counters.compute_max_lost_version(&entry);
         }
         self.assign_version(entry)

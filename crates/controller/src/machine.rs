@@ -409,6 +409,7 @@ impl ControlMachine {
         self.change_tokens = stored.change_tokens;
         self.cluster_version = self.cluster_version.max(stored.cluster_version.unwrap_or_default());
         (self.catalog.era, self.reconciliation.completed_era) = stored.eras;
+        self.catalog.recovered_at_ms = stored.recovered_at_ms;
         self.catalog.legacy_counters = stored.legacy_counters;
         if self.is_migrated && stored.cluster_version.is_none() {
             self.catalog.legacy_counters = self.catalog.counters;

@@ -71,6 +71,11 @@ impl ControlMachine {
             return;
         }
         self.catalog.era = era;
+        // An unfinished recovery by an earlier release may precede cluster version 7.
+        if zonemeta_protocol::RecoveryEpoch::from_era(era).is_some() {
+            self.catalog.recovered_at_ms = self.catalog.recovered_at_ms.max(context.median_clock.earliest_ms);
+            self.write_row(rows::encode_recovery_time(self.catalog.recovered_at_ms));
+        }
         for name in Vec::from_iter(self.catalog.iter_entries().map(|entry| entry.name.clone())) {
             let entry = self.catalog.recover_entry(&name);
             self.store_entry(context.now.monotonic, entry);

@@ -29,6 +29,7 @@ const PENDING_FENCES_KIND: u8 = 8;
 const CLUSTER_VERSION_KIND: u8 = 12;
 /// The era of the catalog's entries, and the latest era that every shard has committed.
 const ERAS_KIND: u8 = 16;
+const RECOVERY_TIME_KIND: u8 = 17;
 const LEGACY_COUNTERS_KIND: u8 = 20;
 const CHANGE_COUNT_KIND: u8 = 24;
 const CHANGE_TOKENS_KIND: u8 = 25;
@@ -47,6 +48,7 @@ pub(crate) struct StoredState {
     pub change_tokens: BTreeMap<u64, u64>,
     pub removed_addresses: Vec<String>,
     pub eras: (u64, u64),
+    pub recovered_at_ms: u64,
     pub map_changes: Vec<(u64, MapChange)>,
     /// Without their signatures.
     pub entries: Vec<CatalogEntry>,
@@ -146,6 +148,10 @@ pub(crate) fn encode_eras(catalog_era: u64, completed_era: u64) -> Row {
     (encode_row_key(ERAS_KIND, &[]), codec::encode_stored(&(catalog_era, completed_era)))
 }
 
+pub(crate) fn encode_recovery_time(time_ms: u64) -> Row {
+    (encode_row_key(RECOVERY_TIME_KIND, &[]), codec::encode_stored(&time_ms))
+}
+
 pub(crate) fn encode_map_change(change: &(u64, MapChange)) -> Row {
     (
         encode_row_key(MAP_CHANGE_KIND, &codec::encode_stored(&change.1.get_subject())),
@@ -173,6 +179,7 @@ pub(crate) fn load_state(reader: &dyn RowReader) -> StorageResult<StoredState> {
         change_count: load_rows(reader, CHANGE_COUNT_KIND)?.pop().unwrap_or_default(),
         change_tokens: load_rows(reader, CHANGE_TOKENS_KIND)?.pop().unwrap_or_default(),
         removed_addresses: load_rows(reader, REMOVED_ADDRESS_KIND)?,
+        recovered_at_ms: load_rows(reader, RECOVERY_TIME_KIND)?.pop().unwrap_or_default(),
         eras: load_rows(reader, ERAS_KIND)?.pop().unwrap_or_default(),
         map_changes: load_rows(reader, MAP_CHANGE_KIND)?,
         entries: load_entries(reader)?,

@@ -61,6 +61,12 @@ impl ShardTime {
         time_ms < self.horizon_ms || (start_ms..end_ms).contains(&time_ms)
     }
 
+    /// Expires every ID before `time_ms`, after a recovery. A lost quorum may have executed or fenced any of them.
+    pub fn expire_lost_ids(&mut self, time_ms: u64) {
+        self.wall.used_times.insert_times(&UsedTimes::UNKNOWN, time_ms);
+        self.horizon_ms = self.horizon_ms.max(time_ms);
+    }
+
     /// Whether outcomes at or above `horizon_ms` may have been purged before the horizon moved back.
     pub fn has_purged_above_horizon(&self) -> bool {
         self.wall.purged_range_ms.1 > self.horizon_ms

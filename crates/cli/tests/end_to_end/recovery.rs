@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -20,7 +19,7 @@ use crate::faults::BucketModel;
 use crate::http::{HttpClient, get_array, get_string};
 use crate::process::{ChildGuard, CommandOutput, PROGRAM, TIMEOUT, build_command, send_signal, wait_until};
 
-/// A node that does not answer within the timeout counts as lost.
+/// A node that does not answer within the timeout counts as silent.
 fn run_recover(cluster: &DevCluster, arguments: &[&str]) -> CommandOutput {
     cluster.run_cli(&[&["admin", "recover", "--timeout", "30s"], arguments].concat())
 }
@@ -31,6 +30,15 @@ fn wipe_two_zones(cluster: &mut DevCluster) {
         fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
         cluster.restart_node(index);
     }
+}
+
+fn wait_for_refusal(cluster: &DevCluster) {
+    wait_until(|| {
+        let output = cluster.run_cli(&["admin", "recover", "--accept-data-loss"]);
+        assert!(!output.stdout.contains("from node"), "the command took silence for destruction: {output:?}");
+        let is_refused = output.exit_code == Some(1) && output.stderr.contains("may still form a quorum");
+        if is_refused { Ok(()) } else { Err(format!("{output:?}")) }
+    });
 }
 
 #[test]
@@ -131,6 +139,11 @@ fn create_fenced_bucket(cluster: &DevCluster, is_recorded: bool) -> String {
 }
 
 fn recover_every_shard(cluster: &DevCluster) {
+    recover_with_arguments(cluster, &[]);
+}
+
+fn recover_with_arguments(cluster: &DevCluster, arguments: &[&str]) {
+    let run_recover = |cluster, mode: &[&str]| run_recover(cluster, &[mode, arguments].concat());
     // A recovery that omits the controller waits for it until its timeout.
     wait_until(|| {
         let output = run_recover(cluster, &["--dry-run"]);
@@ -188,16 +201,20 @@ fn put_during_recovery_that_loses_fence(step_count: usize) {
         cluster.restart_node(index);
     }
     let (key, content, condition) = ("key".into(), Default::default(), Condition::None);
-    let put = execute_later(Operation::PutObject(PutObject {
-        bucket: name,
-        key,
-        content,
-        condition,
-        request_id: None,
-    }));
+    let put = Operation::PutObject(PutObject { bucket: name, key, content, condition, request_id: None });
+    let early_put = execute_later(put.clone());
     recover_every_shard(&cluster);
-    let result = runtime.block_on(put).unwrap().map_err(|error| error.code);
-    assert_eq!(result, Err(ErrorCode::NoSuchBucket), "the deletion may have found the shard empty");
+    let result = runtime.block_on(early_put).unwrap().map_err(|error| error.code);
+    use ErrorCode::{NoSuchBucket, RequestAborted, RequestExpired};
+    assert!(
+        matches!(result, Err(NoSuchBucket | RequestAborted | RequestExpired)),
+        "the early put has {result:?}"
+    );
+    // The recovery ends a deletion that the catalog has not decided.
+    if step_count > 1 {
+        let result = runtime.block_on(execute_later(put)).unwrap().map_err(|error| error.code);
+        assert_eq!(result, Err(NoSuchBucket), "the deletion has found the shard empty");
+    }
 }
 
 #[test]
@@ -250,16 +267,21 @@ fn serve_no_old_data_after_hung_voters_of_recovered_shard_resume() {
     let [survivor, lost @ ..] = [0, 1, 2].map(|index| voters[index].as_u64().unwrap() as usize - 1);
 
     lost.iter().for_each(|&index| send_signal(cluster.nodes[index].pid, Signal::STOP));
+    wait_for_refusal(&cluster);
+    let [destroyed, paused] = lost;
+    cluster.kill_node(destroyed);
+    let destroyed_id = (destroyed + 1).to_string();
     let version = wait_until(|| {
-        let output = cluster.run_cli(&["admin", "recover", "--accept-data-loss"]);
+        let output =
+            cluster.run_cli(&["admin", "recover", "--accept-data-loss", "--destroyed-node", &destroyed_id]);
         let response =
             cluster.connect_http(survivor).put_object(&bucket, "key", json!({ "timeout_ms": 5000 }));
         response.body["version"].as_u64().ok_or(format!("{output:?}"))
     });
     cluster.kill_node(survivor);
-    lost.iter().for_each(|&index| send_signal(cluster.nodes[index].pid, Signal::CONT));
-    for index in lost.into_iter().cycle().take(200) {
-        assert_eq!(cluster.connect_http(index).get_object(&bucket, "key").expect_version(), version);
+    send_signal(cluster.nodes[paused].pid, Signal::CONT);
+    for _ in 0..200 {
+        assert_eq!(cluster.connect_http(paused).get_object(&bucket, "key").expect_version(), version);
     }
 }
 
@@ -375,7 +397,7 @@ fn recover_from_survivor_that_missed_replacement_of_both_other_zones() {
         assert!(!output.stderr.contains("unexpected argument"), "{output:?}");
         if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
     });
-    recover_every_shard(&cluster);
+    recover_with_arguments(&cluster, &["--destroyed-node", "2,3"]);
     // The planner repairs no shard that has a voter on an unregistered node.
     let plan = cluster.run_admin("plan").expect_json();
     assert!(get_array(&plan["nodes"]).iter().map(|node| node["id"].as_u64().unwrap()).eq(1..=5), "{plan}");
@@ -397,16 +419,8 @@ fn keep_writes_on_added_nodes_that_survivor_does_not_know_at_start_of_recovery()
         fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
         cluster.restart_node(index);
     }
-    wait_until(|| {
-        let output = run_recover(&cluster, &["--dry-run"]);
-        if output.stdout.contains("in the controller") { Ok(()) } else { Err(format!("{output:?}")) }
-    });
-    std::thread::scope(|scope| {
-        // The command either finds the quorums, or fails because the decommissioned nodes are running.
-        scope.spawn(|| run_recover(&cluster, &["--accept-data-loss"]));
-        std::thread::sleep(Duration::from_secs(1));
-        signal_added_nodes(Signal::CONT);
-    });
+    wait_for_refusal(&cluster);
+    signal_added_nodes(Signal::CONT);
     model.check_keys(&cluster.connect_http(0));
     model.check_keys(&client);
 }
@@ -435,11 +449,18 @@ fn recover_shards_in_migrated_cluster_while_controller_waits_for_lost_voter() {
     if !is_controller_moved {
         cluster.restart_node(1);
     }
+    let destroyed_id = if is_controller_moved { "2" } else { "4" };
     wait_until(|| {
-        let output = cluster.run_cli(&["admin", "recover", "--accept-data-loss"]);
-        assert!(!output.stdout.contains("cannot read the catalog"), "{output:?}");
+        let output =
+            cluster.run_cli(&["admin", "recover", "--accept-data-loss", "--destroyed-node", destroyed_id]);
         if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
     });
+    let status = cluster.run_cli(&["status", "--json", "--timeout", "60s"]).expect_json();
+    assert!(
+        status["controller"]["leader"].is_null(),
+        "the recovery has waived the controller's wait: {status}"
+    );
+    cluster.run_admin("waive 3 --accept-data-loss").expect_success();
     model.check_keys(&cluster.connect_http(0));
 }
 
@@ -474,4 +495,25 @@ fn adopt_settings_and_deletions_of_shards_after_recovery_of_controller() {
         if is_adopted { Ok(()) } else { Err(listing.to_string()) }
     });
     client.put_object(&fenced, "key", json!({})).expect_version();
+}
+
+#[test]
+fn keep_bucket_that_only_a_copy_of_the_catalog_has() {
+    let mut cluster = DevCluster::start(6);
+    cluster.wait_until_replicated();
+    let status = cluster.connect_http(0).call_operation("get_status", json!({})).expect_success();
+    let voters = [0, 1, 2].map(|index| status["controller"]["voters"][index].as_u64().unwrap() as usize - 1);
+    let other_index = (0..6).find(|index| !voters.contains(index)).unwrap();
+    cluster.kill_node(voters[0]);
+    let name = cluster.connect_http(other_index).create_bucket();
+    wait_until(|| {
+        fs::metadata(cluster.nodes[other_index].data_dir.join("catalog")).map_err(|error| error.to_string())
+    });
+    voters[1..].iter().for_each(|&index| cluster.kill_node(index));
+    voters[1..].iter().for_each(|&index| fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap());
+    voters.into_iter().for_each(|index| cluster.restart_node(index));
+    recover_every_shard(&cluster);
+    let listing =
+        cluster.connect_http(other_index).call_operation("list_buckets", json!({})).expect_success();
+    assert_eq!(listing["buckets"][0]["name"], name, "{listing}");
 }

@@ -135,6 +135,25 @@ fn supersede_lost_entries_and_deletion_attempts() {
     );
 }
 
+/// The lost quorum may have fenced the ID for any name, after a deletion of its bucket.
+#[test]
+fn accept_no_request_id_from_before_the_recovery() {
+    let mut controller = Controller::new(3);
+    let old_time_ms = controller.fetch_entry(build_create("kept", 1)).current.unwrap().created_at.0 - 60_000;
+    recover_controller(&mut controller, EPOCH);
+    confirm_shards(&mut controller, &build_map(3).shards);
+    controller.change_leader(3);
+    let kept = controller.fetch_entry(GetBucket { name: "kept".into() });
+    assert!(kept.fences.contains(build_uuid(old_time_ms, [7; 10])) && !kept.is_purged_time(old_time_ms));
+    for request in [GetBucket { name: "new".into() }, build_create("new", 2)] {
+        let entry = controller.fetch_entry(request);
+        assert!(
+            entry.is_purged_time(old_time_ms) && !entry.is_purged_time(old_time_ms + 120_000),
+            "{entry:?}"
+        );
+    }
+}
+
 #[test]
 fn repeat_no_change_count_after_recovery() {
     let mut controller = Controller::new(3);

@@ -699,12 +699,10 @@ fn reuse_no_bucket_id_after_recovery_of_controller() {
     cluster[third].power_on();
     [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
     recover_shard(&mut cluster, ShardId::CONTROLLER, [third, leader, successor]);
+    let catalog_era = Some(cluster.get_bucket("kept").get_era());
     for descriptor in cluster.get_map().shards.iter().cloned().map(Box::new) {
-        let report = ControlRequest::ReportReconciliation {
-            descriptor,
-            catalog_era: Some(1),
-            report: Default::default(),
-        };
+        let report =
+            ControlRequest::ReportReconciliation { descriptor, catalog_era, report: Default::default() };
         cluster.call_leader(ShardId::CONTROLLER, ShardRequest::Control(report)).unwrap();
     }
     let created = create_bucket(&mut cluster, "created");

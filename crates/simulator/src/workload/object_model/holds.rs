@@ -58,7 +58,9 @@ impl World {
                 // The cluster is not upgraded.
                 Err(error) if error.code == ErrorCode::InvalidArgument => return Ok(()),
                 result => {
-                    return Err(format!("no service after the faults: listing the holds returned {result:?}"));
+                    return Err(format!(
+                        "no service after the faults: listing the holds returned {result:?}"
+                    ));
                 }
             };
             let holds = Vec::from_iter(listing.holds.iter().filter(|hold| hold.state != HoldState::Released));
