@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use zonemeta_protocol::{ClusterMap, NodeId, ReplicaInspection, ReplicaStatus, ShardDescriptor, ShardId};
 
+use crate::epochs::EpochHistory;
 use crate::health::Replicas;
 use crate::ranges::{check_bounds, check_disjoint_ranges};
 use crate::scenario::{ZONE_COUNT, get_zone};
@@ -16,6 +17,7 @@ const CHECK_INTERVAL: Nanos = 20 * MILLISECOND;
 pub struct Invariants {
     /// The merge of every descriptor that a replica has applied.
     pub map: Option<ClusterMap>,
+    pub epochs: EpochHistory,
     descriptors: BTreeMap<(ShardId, u64), ShardDescriptor>,
     /// The node, shard and generation of each replica at the previous check.
     placements: Vec<(NodeId, ShardId, u64)>,
@@ -98,6 +100,7 @@ impl World {
             self.record_descriptor(&replica.descriptor)?;
         }
         self.check_durability(&inspections)?;
+        self.check_unique_ids(&inspections)?;
         let replicas = self.list_replicas();
         self.invariants.check_changed_ranges(&replicas)?;
         let mut leases: Vec<_> =

@@ -9,6 +9,7 @@ mod damage;
 mod disk;
 mod durability;
 mod engine;
+mod epochs;
 mod faults;
 mod full_disks;
 mod health;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use zonemeta_checker::{Event as HistoryEvent, RecordedCall};
 use zonemeta_client::{Options, RetryPolicy};
 use zonemeta_protocol::{
-    BucketId, Condition, DeleteObject, Error, ListObjects, Location, MonotonicTime, ObjectContent, Operation,
-    Output, PutObject, RequestId, build_uuid,
+    BucketId, BucketOptions, Condition, DeleteObject, Error, ListObjects, Location, MonotonicTime,
+    ObjectContent, Operation, Output, PutObject, RequestId, build_uuid,
 };
 
 pub use self::object_model::ModelWorkload;
@@ -155,7 +155,7 @@ impl World {
         Operation::CreateBucket {
             bucket: bucket.into(),
             stripe_count: Some(self.random.choose_item(&[1, 2, 5, 16])),
-            options: Default::default(),
+            options: BucketOptions { version_floor: self.draw_version_floor(), ..Default::default() },
         }
     }
 

@@ -11,6 +11,7 @@ mod dev;
 mod disks;
 mod durable_files;
 mod edits;
+mod epochs;
 mod faults;
 mod foreign_clusters;
 mod grpc;

@@ -41,6 +41,10 @@ impl CatalogCopy {
 }
 
 impl Worker {
+    pub fn iter_cached_entries(&self) -> impl Iterator<Item = &CatalogEntry> {
+        self.catalog.cache.iter_entries("")
+    }
+
     /// Call with the controller's catalog version.
     pub(super) fn follow_catalog(&mut self, version: u64) {
         let is_due = self.index == 0 && self.context.now.monotonic >= self.catalog.request_at;

@@ -26,7 +26,11 @@ impl World {
     pub(super) fn recover_quorums(&mut self, absences: &mut Absences) -> Result<bool, String> {
         self.run_until(self.get_time() + OPERATOR_DELAY, |_| false)?;
         let nodes = (0..self.machines.len()).filter(|&node| self.operator.is_active(node)).map(describe_node);
-        let mut inventory = RecoveryInventory { nodes: nodes.collect(), ..RecoveryInventory::default() };
+        let mut inventory = RecoveryInventory {
+            nodes: nodes.collect(),
+            epoch: self.invariants.epochs.inventory_epoch,
+            ..RecoveryInventory::default()
+        };
         let (deadline, client) = (self.get_time() + PROCEDURE_TIMEOUT, self.add_client(self.machines.len()));
         loop {
             let decisions = self.plan_recoveries(client, absences, &mut inventory)?;

@@ -1,0 +1,101 @@
+//! Versions across recoveries, restores and the upgrade.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::backup::{import_text, run_line};
+use crate::cluster::DevCluster;
+use crate::compatibility::start_migrated_cluster;
+use crate::process::{PROGRAM, wait_until};
+
+const HIGH_FLOOR: u64 = 1 << 50;
+
+fn delete_key(cluster: &DevCluster) -> u64 {
+    run_line(cluster, "delete albums key").expect_json()["version"].as_u64().unwrap()
+}
+
+/// Returns a version of the new bucket.
+fn recreate_with_floor(cluster: &DevCluster, floor: u64) -> u64 {
+    let creation = format!("bucket create albums --version-floor {floor}");
+    let advance = format!("admin advance-epoch --version-floor {floor}");
+    run_line(cluster, "bucket delete albums").expect_success();
+    run_line(cluster, &creation).expect_failure(2, &advance);
+    run_line(cluster, &advance).expect_success();
+    run_line(cluster, &creation).expect_success();
+    delete_key(cluster)
+}
+
+#[test]
+fn exceed_versions_of_lost_recreation_with_higher_floor() {
+    let mut cluster = DevCluster::start(3);
+    run_line(&cluster, "bucket create albums").expect_success();
+    run_line(&cluster, "admin verify").expect_success();
+    cluster.kill_node(0);
+    let lost_version = recreate_with_floor(&cluster, HIGH_FLOOR);
+    for index in [1, 2] {
+        cluster.kill_node(index);
+        fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
+    }
+    (0..3).for_each(|index| cluster.restart_node(index));
+    wait_until(|| {
+        let output = run_line(&cluster, "admin recover --accept-data-loss");
+        if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    let version = delete_key(&cluster);
+    assert!(version > lost_version, "version is {version} and lost_version is {lost_version}");
+}
+
+#[test]
+fn restore_above_the_versions_that_the_source_assigned_after_the_export() {
+    let (source, target) = (DevCluster::start(3), DevCluster::start(3));
+    run_line(&source, "bucket create albums").expect_success();
+    let export = run_line(&source, "export -").expect_success();
+    let check_restore = |source_version: u64, export: &str, options: &str| {
+        import_text(&target, export, options).expect_success();
+        let version = delete_key(&target);
+        assert!(version > source_version, "version is {version} and source_version is {source_version}");
+    };
+    let moved_export = export.replace("inventory.toml", "missing.toml");
+    check_restore(recreate_with_floor(&source, (7 << 45) + 1000), &moved_export, "");
+    check_restore(recreate_with_floor(&source, HIGH_FLOOR), &export, "");
+
+    let [source_option, target_option] = [&source, &target]
+        .map(|cluster| format!("--source-inventory {}/inventory.toml", cluster.get_directory().display()));
+    import_text(&target, &export, &target_option).expect_failure(1, "which the file was exported from");
+    check_restore(recreate_with_floor(&source, 2 * HIGH_FLOOR), &moved_export, &source_option);
+
+    run_line(&source, &format!("admin advance-epoch --version-floor {}", 239_u64 << 45)).expect_success();
+    import_text(&target, &export, "").expect_failure(2, "version_floor");
+}
+
+#[test]
+fn take_an_epoch_without_the_inventory_only_if_every_node_stores_it() {
+    let mut cluster = DevCluster::start(3);
+    let advance_epoch = |cluster: &DevCluster| {
+        let mut command = cluster.build_client_command(PROGRAM);
+        command.env_remove("ZONEMETA_INVENTORY").args(["admin", "advance-epoch"]).output().unwrap()
+    };
+    assert!(advance_epoch(&cluster).status.success());
+    cluster.kill_node(2);
+    let output = advance_epoch(&cluster);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("node 3 has not stored"), "{output:?}");
+    assert_eq!(run_line(&cluster, "admin update-inventory").expect_json()["epoch"], 3);
+}
+
+#[test]
+fn continue_above_the_versions_of_cluster_version_6() {
+    let cluster = start_migrated_cluster();
+    run_line(&cluster, "admin advance-epoch").expect_failure(2, "admin upgrade");
+    run_line(&cluster, &format!("bucket create albums --version-floor {HIGH_FLOOR}")).expect_success();
+    let previous_version = delete_key(&cluster);
+    for line in ["admin update-inventory", "admin upgrade"] {
+        wait_until(|| {
+            Some(run_line(&cluster, line)).filter(|output| output.exit_code == Some(0)).ok_or(line.to_owned())
+        });
+    }
+    assert!(delete_key(&cluster) > previous_version);
+    let inventory = fs::read_to_string(cluster.get_directory().join("inventory.toml")).unwrap();
+    assert!(inventory.contains("epoch = 34"), "{inventory}");
+    assert_eq!(run_line(&cluster, "admin advance-epoch").expect_json()["epoch"], json!(35));
+}
