@@ -139,11 +139,17 @@ impl Replica {
         let is_lossy = (peer.is_lossy || peer.heavy_loss_since.is_some())
             && context.now.monotonic - peer.echoed_at < MIN_REPLACEMENT_DELAY;
         let is_due = |delay| peer.is_draining || absence >= delay;
+        let min_healthy_time = match has_working_standbys {
+            true => context.get_standby_replacement_delay(),
+            false => context.get_standby_contact_delay(),
+        };
         // The candidates are contacted in the second half of the delay.
         if context.allows_same_zone_standbys()
             && !is_lossy
             && is_due(context.get_standby_contact_delay() / 2)
-            && let Ok(nodes) = select_nodes(context.search_absent_zone(peer.node_id, has_refused)).try_into()
+            && let Ok(nodes) =
+                select_nodes(context.search_absent_zone(peer.node_id, min_healthy_time, has_refused))
+                    .try_into()
         {
             return is_due(context.get_standby_contact_delay())
                 .then_some(Placement { absent: absent.id, nodes });

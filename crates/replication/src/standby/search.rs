@@ -14,7 +14,7 @@ const PREFERRED_CANDIDATE_COUNT: usize = 2;
 const MAX_CANDIDATE_COUNT: usize = 8;
 /// A new peer gets this long to become live, before the search continues with the next candidate.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A zone without a healthy peer counts as lost once this many of its peers have failed.
+/// A zone without a stable peer counts as lost once this many of its peers have failed.
 const LOST_ZONE_PEER_COUNT: usize = 3;
 
 /// The state of a search in one zone.
@@ -58,17 +58,26 @@ impl ReplicaContext {
     }
 
     /// Searches for two nodes in the zone of the absent voter on `voter_node`. Each silent peer costs heartbeats and a
-    /// suspension, so the search is limited while no peer shows that the zone works.
+    /// suspension, so the search is limited until a peer in that zone has been healthy for `min_healthy_time`. Without
+    /// that time, a zone's return would start a search for each of its voters, just before they are current.
     pub(crate) fn search_absent_zone(
         &self,
         voter_node: NodeId,
+        min_healthy_time: Duration,
         is_excluded: impl Fn(NodeId) -> bool,
     ) -> ZoneSearch {
+        let now = self.now.monotonic;
         let peers = self.view.peers.iter().filter(|peer| self.map.are_in_same_zone(peer.node_id, voter_node));
-        let has_failed = |peer: &&PeerView| {
-            !peer.is_live && !peer.is_unneeded && peer.heard_at != MonotonicTime::default()
+        let is_stable = |peer: &PeerView| {
+            is_healthy(peer) && peer.healthy_since.is_some_and(|time| now - time >= min_healthy_time)
         };
-        let max_count = if peers.clone().any(is_healthy) {
+        // A new candidate has not had the time to become stable.
+        let has_failed = |peer: &&PeerView| {
+            !peer.is_unneeded
+                && peer.heard_at != MonotonicTime::default()
+                && now - peer.added_at >= min_healthy_time + CONTACT_TIMEOUT
+        };
+        let max_count = if peers.clone().any(is_stable) {
             MAX_CANDIDATE_COUNT
         } else if peers.filter(has_failed).count() < LOST_ZONE_PEER_COUNT {
             PREFERRED_CANDIDATE_COUNT

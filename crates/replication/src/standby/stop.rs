@@ -56,7 +56,7 @@ impl ReplicaContext {
             .find(|voter| self.map.are_in_same_zone(voter.id.get_node_id(), self.node_id))
         {
             Some(voter) if voter.id == absent => {
-                self.search_absent_zone(voter.id.get_node_id(), is_voter_node)
+                self.search_absent_zone(voter.id.get_node_id(), Duration::ZERO, is_voter_node)
             }
             Some(voter) => self.search_live_zone(shard_id, voter.id.get_node_id(), is_voter_node),
             None => ZoneSearch::default(),
