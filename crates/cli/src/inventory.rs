@@ -72,7 +72,7 @@ pub async fn run_update(session: &Session) -> Result<()> {
 pub async fn update_inventory(client: &Client, path: &Path) -> Result<Inventory> {
     let registries = fetch_registries(client).await?;
     let cluster_id = registries[0].cluster_id;
-    let epoch = registries.iter().filter_map(RecoveryEpoch::find_published).max().unwrap_or_default();
+    let mut epoch = registries.iter().filter_map(RecoveryEpoch::find_published).max();
     let directory = std::path::absolute(path)?.parent().context("--inventory names no file")?.to_owned();
     let mut nodes = NodeGenerator::open(&directory, false)?.list_nodes()?;
     nodes.extend(registries.into_iter().flat_map(|registry| registry.nodes));
@@ -81,6 +81,9 @@ pub async fn update_inventory(client: &Client, path: &Path) -> Result<Inventory>
         Err(error) if error.code == ErrorCode::RetryLater => None,
         Err(error) => return Err(error.into()),
     };
+    if registered.is_some() {
+        epoch = epoch.max(crate::epochs::fetch_epoch(client).await?);
+    }
     nodes.extend(registered.iter().flatten().cloned());
     if !path.try_exists()? {
         let mut inventory = Inventory::new(cluster_id);
@@ -89,7 +92,7 @@ pub async fn update_inventory(client: &Client, path: &Path) -> Result<Inventory>
     }
     let mut inventory = open_inventory(path, cluster_id)?;
     inventory.update(|next| {
-        next.epoch = next.epoch.max(epoch);
+        next.epoch = next.epoch.max(epoch.unwrap_or_default());
         next.insert_nodes(&nodes)
     })?;
     let Some(registered) = registered else {

@@ -117,15 +117,21 @@ impl ImportFloors {
     async fn find_source_epoch(&mut self, file_floor: u64) -> Result<Option<RecoveryEpoch>> {
         let named_epoch = self.source_inventory.as_ref().map(|inventory| inventory.epoch);
         let Some(Header { source, .. }) = &self.header else { return Ok(named_epoch) };
+        let export_epoch = RecoveryEpoch::from_version(file_floor.saturating_sub(1));
         let mut known_epoch = named_epoch;
         if let Some(source) = source {
+            if let Some(epoch) = named_epoch {
+                ensure!(
+                    epoch >= export_epoch,
+                    "--source-inventory has epoch {epoch} and the export has {export_epoch}; expected the latest inventory"
+                );
+            }
             // In the source itself, a new bucket is above every earlier one of its name.
             if named_epoch.is_some() || source.cluster_id == self.session.fetch_cluster_id().await? {
                 return Ok(named_epoch);
             }
             known_epoch = source.inventory.as_ref().and_then(|path| source.find_epoch(Path::new(path)));
         }
-        let export_epoch = RecoveryEpoch::from_version(file_floor.saturating_sub(1));
         let assumed_epoch = RecoveryEpoch(export_epoch.0.saturating_add(ASSUMED_EPOCH_COUNT));
         if known_epoch.is_none() && !std::mem::replace(&mut self.is_assumption_printed, true) {
             print_notice(format_args!(

@@ -102,7 +102,8 @@ fn export_a_bucket_again_that_was_recreated_before_the_resumption() {
 
 #[test]
 fn restore_a_bucket_with_the_highest_version_floor() {
-    let cluster = get_shared_cluster();
+    let cluster = DevCluster::start(3);
+    run_line(&cluster, &format!("admin advance-epoch --version-floor {}", 1_u64 << 52)).expect_success();
     let [source, target] = [(); 2].map(|()| crate::http::generate_bucket_name());
     let create_source =
         |floor: u64| run_line(&cluster, &format!("bucket create {source} --version-floor {floor}"));
@@ -309,6 +310,7 @@ fn restore_no_object_of_a_deleted_bucket_into_its_successor_with_a_range() {
     let cluster = get_shared_cluster();
     let no_imports = json!({"imported_count": 0, "skipped_count": 0});
     for version_floor in [1_u64 << 46, 0] {
+        run_line(&cluster, &format!("admin advance-epoch --version-floor {version_floor}")).expect_success();
         let (bucket, text) = export_deleted_key(&cluster);
         assert_eq!(import_full_range(&cluster, &text, "").expect_json()["imported_count"], 1);
         for command in [format!("delete {bucket} key"), format!("bucket delete {bucket}")] {
@@ -334,7 +336,7 @@ fn report_unrestored_range_of_existing_bucket_that_an_import_filled() {
     let ((source, text), target) = (export_deleted_key(&cluster), crate::http::generate_bucket_name());
     let text = text.replace(&source, &target);
     run_line(&cluster, &format!("bucket create {target} --version-floor 1000")).expect_success();
-    import_text(&cluster, &text, "").expect_success();
+    import_text(&cluster, &text, "--assume-bytes-exist").expect_success();
     run_line(&cluster, &format!("delete {target} key")).expect_success();
     import_full_range(&cluster, &text, "").expect_failure(4, "--restore-bucket");
     import_full_range(&cluster, &format!("{text}\ninvalid"), "").expect_failure(1, "--start-line 3.");

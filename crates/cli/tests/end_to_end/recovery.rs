@@ -77,7 +77,7 @@ fn recover_every_shard_and_controller_after_loss_of_two_zones() {
     let export = cluster.run_cli(&["export", "-"]);
     let lines = export.stdout.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
     let min_floor = lines.filter_map(|line| line["bucket"]["version_floor"].as_u64()).min();
-    assert_eq!(min_floor, Some(1 << 46), "{}", export.stderr);
+    assert_eq!(min_floor, Some(4 << 45), "{}", export.stderr);
 }
 
 #[tokio::main(flavor = "current_thread")]
