@@ -63,6 +63,11 @@ impl DiskHistory {
         self.0.last().copied()
     }
 
+    /// Returns the number of the incarnation with `nonce`.
+    pub(crate) fn find_number(&self, nonce: u64) -> Option<u64> {
+        self.0.iter().rfind(|start| start.incarnation.nonce == nonce).map(|start| start.incarnation.number)
+    }
+
     /// Adds an incarnation. The history must be durable before a peer hears of it.
     pub fn record_start(&mut self, disk_id: DiskId, nonce: u64, log_sequence: u64) -> Incarnation {
         let number = self.0.last().map_or(1, |start| start.incarnation.number + 1);

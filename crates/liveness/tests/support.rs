@@ -327,7 +327,7 @@ fn suspend_no_link_to_unneeded_peer_whose_retention_expires_first() {
         pair.run_connected(100);
         let holder = &pair.nodes[HOLDER];
         let now = holder.read_clocks(pair.time_ms).monotonic;
-        suspensions.update_links(now, &holder.liveness.get_view(), &map);
+        suspensions.update_links(now, &holder.liveness.get_view(), &map, zonemeta_protocol::WIRE_VERSION);
     }
     assert!(pair.nodes[GRANTOR].liveness.get_view().peers.is_empty());
     assert!(suspensions.take_messages().is_empty(), "the holder seeks arbiters against a healthy peer");

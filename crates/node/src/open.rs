@@ -8,8 +8,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zonemeta_liveness::{Liveness, Suspensions};
 use zonemeta_replication::{
-    LogReplay, RangeClaims, ReplicaContext, ReplicaTombstones, RollbackChecks, ShardsUnderCheck, SpaceLimits,
-    Standbys, create_initial_replicas, has_replicas,
+    BootMarker, LogReplay, RangeClaims, ReplicaContext, ReplicaTombstones, RollbackChecks, ShardsUnderCheck,
+    SpaceLimits, Standbys, create_initial_replicas, has_replicas,
 };
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
 
@@ -48,7 +48,7 @@ pub fn open_node(
 ) -> StorageResult<Opened> {
     zonemeta_placement::validate_nodes(&settings.initial_nodes)
         .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.message))?;
-    let mut rng = SmallRng::seed_from_u64(seed);
+    let (mut rng, marker) = (SmallRng::seed_from_u64(seed), Arc::new(BootMarker::default()));
     loop {
         let disk = Disk::open(fs.clone(), settings.data_directory.clone(), settings.node_id, rng.random())?;
         let Some(initial_cluster) = disk.identity.initial_cluster.clone() else {
@@ -56,7 +56,7 @@ pub fn open_node(
         };
         let is_new_disk = disk.identity.history.get_latest_start().is_none()
             && initial_cluster.disk_ids.get(&settings.node_id) != Some(&disk.get_disk_id());
-        match load_node(settings, disk.clone(), initial_cluster, open_engine, &mut rng) {
+        match load_node(settings, disk.clone(), initial_cluster, open_engine, marker.clone(), &mut rng) {
             Err(StorageError::Corruption(reason)) if !is_new_disk => {
                 tracing::error!(reason, "the disk is corrupt; rebuilding its replicas from their peers");
                 disk.abandon()?;
@@ -76,6 +76,7 @@ fn load_node(
     mut disk: Disk,
     initial_cluster: Arc<InitialCluster>,
     open_engine: OpenEngine,
+    marker: Arc<BootMarker>,
     rng: &mut SmallRng,
 ) -> StorageResult<Node> {
     let (node_id, disk_id, worker_count) = (settings.node_id, disk.get_disk_id(), settings.worker_count);
@@ -130,7 +131,13 @@ fn load_node(
     }
 
     format_migration::handle_past_downgrade(&disk, || claims.discard_old_rows(&*engine))?;
-    let incarnation = disk.record_start(rng.random(), position.sequence)?;
+    let nonce = rng.random();
+    marker.prepare_start(&disk.identity.history, position.sequence, nonce, |(shard_id, replica_id)| {
+        replicas.iter().flatten().any(|replica| replica.get_key() == (shard_id, replica_id))
+            || standbys.iter().any(|standbys| standbys.has_standby(shard_id, replica_id))
+    });
+    let incarnation = disk.record_start(nonce, position.sequence)?;
+    marker.complete_start(&disk.identity.history);
     let liveness = Liveness::new(
         initial_cluster.map.cluster_id,
         node_id,
@@ -171,11 +178,20 @@ fn load_node(
         context.rollback = RollbackChecks::new(
             incarnation.nonce,
             suspension_view.clone(),
+            marker.clone(),
             shards_under_check.clone(),
             coverage.clone(),
         );
         Worker::new(index, node.clone(), context, position, replicas, standbys)
     };
     let workers = replicas.into_iter().zip(standbys).enumerate().map(create_worker).collect();
-    Ok(Node { map, liveness, workers, assignment, log: LogWriter::new(log, worker_count), engine, disk })
+    Ok(Node {
+        map,
+        liveness,
+        workers,
+        assignment,
+        log: LogWriter::new(log, marker, worker_count),
+        engine,
+        disk,
+    })
 }

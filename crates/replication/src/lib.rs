@@ -47,7 +47,9 @@ pub use range_claims::RangeClaims;
 pub use repair::RepairPacer;
 pub use replica::{ChildReplica, ConfirmationRound, JobOutput, LeaderHint, Replica, RoundStatus};
 pub use replica_rows::{create_initial_replicas, has_replicas};
-pub use rollback::{CoveredReplicas, RollbackChecks, ShardChecks, ShardsUnderCheck};
+pub use rollback::{
+    BootMarker, CoveredReplicas, MarkerUpdate, RollbackChecks, ShardChecks, ShardsUnderCheck,
+};
 pub use space_limits::SpaceLimits;
 pub use standby::{Standby, Standbys};
 pub use state_machine::*;

@@ -75,6 +75,10 @@ impl ReplayedReplica {
             && committed.any(|entry| matches!(codec::decode(&entry.data), Ok(Command::Split { .. })))
     }
 
+    pub fn get_key(&self) -> (ShardId, ReplicaId) {
+        (self.get_shard_id(), self.header.replica_id)
+    }
+
     pub fn get_shard_id(&self) -> ShardId {
         self.header.descriptor.id
     }

@@ -1,4 +1,5 @@
-//! An arbiter holds the suspensions of other nodes, and tells anyone whether it still does.
+//! An arbiter holds the suspensions of other nodes, and tells anyone whether it still does. It holds them only in memory,
+//! because a restored disk would undo a revocation.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,6 +7,12 @@ use serde::{Deserialize, Serialize};
 use zonemeta_protocol::NodeId;
 
 use super::SuspensionKey;
+
+/// A suspension that more incarnations have asked about gets no audit.
+const MAX_ASKER_COUNT: usize = 32;
+
+/// The incarnations to which an arbiter has confirmed a suspension, each as its node and nonce.
+pub(super) type Askers = BTreeSet<(NodeId, u64)>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Action {
@@ -15,6 +22,11 @@ pub(super) enum Action {
         token: u64,
     },
     Revoke,
+    /// Like `Hold`, and no earlier process of the arbiter can have held the suspension. Requires
+    /// [`zonemeta_protocol::Feature::BootMarker`].
+    FirstHold {
+        token: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,36 +36,65 @@ pub(super) enum Verdict {
     Revoked,
 }
 
+/// The latest suspension of a slot.
+struct Holding {
+    key: SuspensionKey,
+    is_revoked: bool,
+    /// `None` if some may be missing.
+    askers: Option<Askers>,
+}
+
 pub(super) struct Arbiter {
     /// At most two per ordered pair of nodes: a suspension and its successor.
-    pub held_keys: BTreeSet<SuspensionKey>,
+    holdings: BTreeMap<(NodeId, NodeId, u64), Holding>,
     /// Random at each start.
     initial_token: u64,
-    /// Every revocation changes the token of its link.
+    /// The end of each suspension changes the token of its link.
     tokens: BTreeMap<(NodeId, NodeId), u64>,
 }
 
 impl Arbiter {
-    pub fn new(held_keys: BTreeSet<SuspensionKey>, initial_token: u64) -> Arbiter {
-        Arbiter { held_keys, initial_token, tokens: BTreeMap::new() }
+    pub fn new(initial_token: u64) -> Arbiter {
+        Arbiter { holdings: BTreeMap::new(), initial_token, tokens: BTreeMap::new() }
     }
 
-    /// The verdict may be sent only once `held_keys` is durable.
-    pub fn handle_action(&mut self, key: SuspensionKey, action: Action) -> Verdict {
+    /// `asker` is the sender's node and nonce.
+    pub fn handle_action(&mut self, asker: (NodeId, u64), key: SuspensionKey, action: Action) -> Verdict {
         let current_token = self.tokens.entry((key.node_id, key.peer_id)).or_insert(self.initial_token);
-        match action {
-            Action::Hold { token } if token == *current_token => {
-                self.held_keys.retain(|held| held.get_slot() != key.get_slot());
-                self.held_keys.insert(key);
-            }
-            Action::Revoke => {
-                self.held_keys.remove(&key);
-                *current_token = current_token.wrapping_add(1);
-                return Verdict::Revoked;
-            }
-            Action::Query | Action::Hold { .. } => {}
+        let held_key =
+            self.holdings.get(&key.get_slot()).filter(|held| !held.is_revoked).map(|held| held.key);
+        if let Action::Hold { token } | Action::FirstHold { token } = action
+            && token == *current_token
+            && held_key != Some(key)
+        {
+            let askers = matches!(action, Action::FirstHold { .. }).then(Askers::new);
+            self.holdings.insert(key.get_slot(), Holding { key, is_revoked: false, askers });
+            *current_token = current_token.wrapping_add(held_key.is_some().into());
         }
-        if self.held_keys.contains(&key) { Verdict::Held } else { Verdict::NotHeld { token: *current_token } }
+        let holding =
+            self.holdings.get_mut(&key.get_slot()).filter(|held| held.key == key && !held.is_revoked);
+        match holding {
+            _ if action == Action::Revoke => {
+                holding.into_iter().for_each(|holding| holding.is_revoked = true);
+                *current_token = current_token.wrapping_add(1);
+                Verdict::Revoked
+            }
+            Some(holding) => {
+                holding.askers.take_if(|askers| askers.insert(asker) && askers.len() > MAX_ASKER_COUNT);
+                Verdict::Held
+            }
+            None => Verdict::NotHeld { token: *current_token },
+        }
+    }
+
+    /// Revokes the suspension. Returns `None` unless this process knows all to whom this node has confirmed it.
+    pub fn audit_suspension(&mut self, asker: (NodeId, u64), key: SuspensionKey) -> Option<Askers> {
+        let holding = self.holdings.get(&key.get_slot()).filter(|held| held.key == key)?;
+        let askers = holding.askers.clone();
+        if !holding.is_revoked {
+            self.handle_action(asker, key, Action::Revoke);
+        }
+        askers
     }
 }
 
@@ -61,29 +102,51 @@ impl Arbiter {
 mod tests {
     use super::*;
 
+    const ASKER: (NodeId, u64) = (NodeId(1), 5);
+
     #[test]
     fn hold_suspension_while_another_link_is_revoked() {
         let key = SuspensionKey { node_id: NodeId(1), peer_id: NodeId(2), id: 7 };
-        let mut arbiter = Arbiter::new(BTreeSet::new(), 40);
-        arbiter.handle_action(SuspensionKey { peer_id: NodeId(3), ..key }, Action::Revoke);
-        assert_eq!(arbiter.handle_action(key, Action::Hold { token: 40 }), Verdict::Held);
+        let mut arbiter = Arbiter::new(40);
+        arbiter.handle_action(ASKER, SuspensionKey { peer_id: NodeId(3), ..key }, Action::Revoke);
+        assert_eq!(arbiter.handle_action(ASKER, key, Action::Hold { token: 40 }), Verdict::Held);
     }
 
     #[test]
     fn hold_suspension_with_its_successor_only() {
         let keys = [7, 8, 11].map(|id| SuspensionKey { node_id: NodeId(1), peer_id: NodeId(2), id });
-        let mut arbiter = Arbiter::new(BTreeSet::new(), 40);
-        keys.into_iter().for_each(|key| _ = arbiter.handle_action(key, Action::Hold { token: 40 }));
-        assert_eq!(Vec::from_iter(arbiter.held_keys), keys[1..]);
+        let mut arbiter = Arbiter::new(40);
+        keys.into_iter().for_each(|key| _ = arbiter.handle_action(ASKER, key, Action::Hold { token: 40 }));
+        let are_held = keys.map(|key| arbiter.handle_action(ASKER, key, Action::Query) == Verdict::Held);
+        assert_eq!(are_held, [false, true, true]);
     }
 
     #[test]
     fn ignore_hold_that_arrives_after_revocation() {
         let key = SuspensionKey { node_id: NodeId(1), peer_id: NodeId(2), id: 7 };
-        let mut arbiter = Arbiter::new(BTreeSet::new(), 40);
-        assert_eq!(arbiter.handle_action(key, Action::Query), Verdict::NotHeld { token: 40 });
-        assert_eq!(arbiter.handle_action(key, Action::Hold { token: 40 }), Verdict::Held);
-        assert_eq!(arbiter.handle_action(key, Action::Revoke), Verdict::Revoked);
-        assert_eq!(arbiter.handle_action(key, Action::Hold { token: 40 }), Verdict::NotHeld { token: 41 });
+        let mut arbiter = Arbiter::new(40);
+        assert_eq!(arbiter.handle_action(ASKER, key, Action::Query), Verdict::NotHeld { token: 40 });
+        assert_eq!(arbiter.handle_action(ASKER, key, Action::Hold { token: 40 }), Verdict::Held);
+        assert_eq!(arbiter.handle_action(ASKER, key, Action::Revoke), Verdict::Revoked);
+        assert_eq!(
+            arbiter.handle_action(ASKER, key, Action::Hold { token: 40 }),
+            Verdict::NotHeld { token: 41 }
+        );
+    }
+
+    #[test]
+    fn report_askers_only_after_the_first_hold() {
+        let (key, peer) = (SuspensionKey { node_id: NodeId(1), peer_id: NodeId(2), id: 7 }, (NodeId(2), 6));
+        for (action, expected) in [
+            (Action::FirstHold { token: 40 }, Some([ASKER, peer].into())),
+            (Action::Hold { token: 40 }, None),
+        ] {
+            let mut arbiter = Arbiter::new(40);
+            arbiter.handle_action(ASKER, key, action);
+            arbiter.handle_action(peer, key, Action::Query);
+            arbiter.handle_action(ASKER, key, action);
+            assert_eq!(arbiter.audit_suspension(ASKER, key), expected);
+            assert_eq!(arbiter.handle_action(ASKER, key, action), Verdict::NotHeld { token: 41 });
+        }
     }
 }

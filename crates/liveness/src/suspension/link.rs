@@ -55,6 +55,8 @@ pub(super) struct Link {
     send_at: MonotonicTime,
     /// The latest from each node, with its arrival time.
     verdicts: BTreeMap<NodeId, (Verdict, MonotonicTime)>,
+    /// The token of the first request to each arbiter to hold the suspension. `None` for a restored link.
+    first_tokens: Option<BTreeMap<NodeId, u64>>,
     /// The arbiters that will never confirm the suspension again.
     revoked_arbiters: BTreeSet<NodeId>,
     /// The arbiters that the revocation does not wait for. They may still confirm the suspension.
@@ -73,6 +75,7 @@ impl Link {
             covered_workers: BTreeSet::new(),
             send_at: now,
             verdicts,
+            first_tokens: (phase != Phase::Restored).then(BTreeMap::new),
             revoked_arbiters,
             waived_arbiters,
         }
@@ -111,7 +114,11 @@ impl Link {
     }
 
     pub fn handle_verdict(&mut self, now: MonotonicTime, from: NodeId, verdict: Verdict) {
-        self.verdicts.insert(from, (verdict, now));
+        let was_held = self.verdicts.insert(from, (verdict, now)).is_some_and(|old| old.0 == Verdict::Held);
+        // The arbiter has restarted.
+        if was_held && verdict != Verdict::Held && self.phase == Phase::Active {
+            self.send_at = now;
+        }
         if verdict == Verdict::Revoked && self.suspension.arbiters.contains(&from) {
             self.revoked_arbiters.insert(from);
         }
@@ -221,6 +228,7 @@ impl Link {
         now: MonotonicTime,
         view: &LivenessView,
         Registry { map, leaving_ids }: Registry<'_>,
+        has_audits: bool,
     ) -> Vec<(NodeId, Action)> {
         if now < self.send_at {
             return Vec::new();
@@ -232,9 +240,17 @@ impl Link {
         };
         self.send_at = now + if is_stable { REFRESH_INTERVAL } else { RETRY_INTERVAL };
         let arbiters = &self.suspension.arbiters;
-        let choose_action = |arbiter| match (self.phase, self.verdicts.get(&arbiter)) {
+        let mut choose_action = |arbiter| match (self.phase, self.verdicts.get(&arbiter)) {
             (Phase::Revoking, _) => Action::Revoke,
-            (Phase::Active, Some(&(Verdict::NotHeld { token }, _))) => Action::Hold { token },
+            (Phase::Active, Some(&(Verdict::NotHeld { token }, _))) => {
+                let first_token =
+                    self.first_tokens.as_mut().map(|tokens| *tokens.entry(arbiter).or_insert(token));
+                if has_audits && first_token == Some(token) {
+                    Action::FirstHold { token }
+                } else {
+                    Action::Hold { token }
+                }
+            }
             _ => Action::Query,
         };
         let unrevoked = arbiters.iter().filter(|id| !self.revoked_arbiters.contains(id));

@@ -1,8 +1,8 @@
 //! Proof that two nodes have formed no quorum since some moment, which a rolled-back disk cannot forge.
 //!
 //! A node *suspends* its link to a peer that is down: it records that durably, and sends the peer no shard message.
-//! Up to three *arbiters*, one per zone, then hold the suspension. The node resumes the link only after so many
-//! of them have durably revoked it that no majority holds it. Whoever finds a majority that holds a suspension
+//! Up to three *arbiters*, one per zone, then hold the suspension in memory. The node resumes the link only after so many
+//! of them have revoked it that no majority holds it. Whoever finds a majority that holds a suspension
 //! therefore knows that the link has not resumed before the question.
 //!
 //! To change arbiters, the node establishes a *successor* before it revokes the suspension. The link resumes only
@@ -14,16 +14,18 @@ mod arbiter;
 mod candidates;
 mod departure;
 mod link;
+mod starts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId};
+use zonemeta_protocol::{ClusterMap, Feature, MonotonicTime, NodeId};
 
-use self::arbiter::{Action, Arbiter, Verdict};
+use self::arbiter::{Action, Arbiter, Askers, Verdict};
 use self::departure::{Departure, EXIT_TIMEOUT};
 use self::link::{Link, Phase, Registry};
+pub use self::starts::{ObservedStart, ObservedStarts};
 use crate::{KEEPALIVE_INTERVAL, LivenessView};
 
 /// A peer is silent once it has been without contact and without a healthy heartbeat for this long.
@@ -74,6 +76,7 @@ impl Suspension {
 pub struct StoredSuspensions {
     /// Oldest first.
     local: Vec<Suspension>,
+    /// Written empty and never used. Up to release 0.3.0, arbiters stored their suspensions here.
     held_keys: BTreeSet<SuspensionKey>,
 }
 
@@ -104,6 +107,9 @@ enum Body {
     /// The sender is about to stop.
     Departure,
     DepartureAcknowledgement,
+    /// Revokes the suspension too. Requires [`Feature::BootMarker`].
+    AuditRequest,
+    AuditReport(Askers),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -185,7 +191,7 @@ impl Suspensions {
             drained_workers: BTreeSet::new(),
             departure: None,
             departing_peers: BTreeMap::new(),
-            arbiter: Arbiter::new(stored.held_keys, nonce),
+            arbiter: Arbiter::new(nonce),
             queries: BTreeMap::new(),
             confirmed_keys: BTreeSet::new(),
             waived_nodes: BTreeSet::new(),
@@ -264,7 +270,7 @@ impl Suspensions {
         let ArbitrationMessage { key, nonce, body } = message;
         match body {
             Body::Request(action) if action == Action::Query || from == key.node_id => {
-                let verdict = self.arbiter.handle_action(key, action);
+                let verdict = self.arbiter.handle_action((from, nonce), key, action);
                 self.send_message(from, key, nonce, Body::Response(verdict));
             }
             Body::Response(verdict) if nonce == self.nonce => {
@@ -286,12 +292,23 @@ impl Suspensions {
             Body::DepartureAcknowledgement => {
                 self.departure.iter_mut().for_each(|departure| _ = departure.awaited_peers.remove(&from));
             }
-            Body::Request(_) | Body::Response(_) => {}
+            Body::AuditRequest if from == key.node_id => {
+                if let Some(askers) = self.arbiter.audit_suspension((from, nonce), key) {
+                    self.send_message(from, key, nonce, Body::AuditReport(askers));
+                }
+            }
+            Body::Request(_) | Body::Response(_) | Body::AuditRequest | Body::AuditReport(_) => {}
         }
     }
 
     /// Call at each tick and after each message.
-    pub fn update_links(&mut self, now: MonotonicTime, view: &LivenessView, map: &ClusterMap) {
+    pub fn update_links(
+        &mut self,
+        now: MonotonicTime,
+        view: &LivenessView,
+        map: &ClusterMap,
+        cluster_version: u32,
+    ) {
         for peer_id in
             self.departure.as_mut().map_or(Vec::new(), |departure| departure.take_due_peers(now, view))
         {
@@ -338,8 +355,9 @@ impl Suspensions {
         }
         (0..self.links.len()).for_each(|index| self.replace_arbiters(now, index, registry));
         self.links.retain(|link| link.phase != Phase::Resumed);
+        let has_audits = Feature::BootMarker.is_enabled(cluster_version);
         for index in 0..self.links.len() {
-            for (to, action) in self.links[index].take_due_actions(now, view, registry) {
+            for (to, action) in self.links[index].take_due_actions(now, view, registry, has_audits) {
                 self.send_message(to, self.links[index].suspension.key, self.nonce, Body::Request(action));
             }
         }
@@ -399,7 +417,7 @@ impl Suspensions {
     pub fn build_stored_state(&self) -> StoredSuspensions {
         StoredSuspensions {
             local: self.iter_suspended_links().map(|link| link.suspension.clone()).collect(),
-            held_keys: self.arbiter.held_keys.clone(),
+            held_keys: BTreeSet::new(),
         }
     }
 
@@ -419,7 +437,7 @@ impl Suspensions {
 
 #[cfg(test)]
 mod tests {
-    use zonemeta_protocol::NodeInfo;
+    use zonemeta_protocol::{NodeInfo, WIRE_VERSION};
 
     use super::*;
     use crate::PeerView;
@@ -431,7 +449,7 @@ mod tests {
             let peers = vec![PeerView { node_id: NodeId(3), is_unneeded, ..PeerView::default() }];
             let view = LivenessView { peers, ..LivenessView::default() };
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
-            suspensions.update_links(now, &view, &ClusterMap::default());
+            suspensions.update_links(now, &view, &ClusterMap::default(), WIRE_VERSION);
             assert_eq!(suspensions.links.is_empty(), is_unneeded, "time_s={time_s}");
         }
     }
@@ -444,7 +462,7 @@ mod tests {
             let peers = vec![PeerView { node_id: NodeId(3), is_unneeded, ..PeerView::default() }];
             let view = LivenessView { peers, ..LivenessView::default() };
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
-            suspensions.update_links(now, &view, &ClusterMap::default());
+            suspensions.update_links(now, &view, &ClusterMap::default(), WIRE_VERSION);
         }
         assert!(suspensions.links.iter().all(Link::is_ending), "the unneeded link stays suspended");
     }
@@ -461,7 +479,7 @@ mod tests {
         let update_phases = |suspensions: &mut Suspensions, time_s, is_unneeded| -> Vec<Phase> {
             let peers = vec![PeerView { node_id: key.peer_id, is_unneeded, ..PeerView::default() }];
             let view = LivenessView { peers, ..LivenessView::default() };
-            suspensions.update_links(get_time(time_s), &view, &ClusterMap::default());
+            suspensions.update_links(get_time(time_s), &view, &ClusterMap::default(), WIRE_VERSION);
             suspensions.links.iter().map(|link| link.phase).collect()
         };
         assert_eq!(update_phases(&mut suspensions, 0, true), [Phase::Restored]);
@@ -483,7 +501,8 @@ mod tests {
         let local = vec![Suspension { key, arbiters: vec![arbiter_id] }];
         let stored = StoredSuspensions { local, ..StoredSuspensions::default() };
         let mut suspensions = Suspensions::new(key.node_id, 1, 1, stored);
-        let mut arbiter = Arbiter::new(BTreeSet::from([key]), 1);
+        let (mut arbiter, asker) = (Arbiter::new(1), (key.node_id, 1));
+        arbiter.handle_action(asker, key, Action::Hold { token: 1 });
         for time_s in 0..30 {
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
             let peer = PeerView { node_id: key.peer_id, is_unneeded: time_s < 10, ..PeerView::default() };
@@ -492,12 +511,12 @@ mod tests {
                 suspensions.record_contact(now, key.peer_id, 1);
             }
             let view = LivenessView { peers, ..LivenessView::default() };
-            suspensions.update_links(now, &view, &ClusterMap::default());
+            suspensions.update_links(now, &view, &ClusterMap::default(), WIRE_VERSION);
             for (to, request) in suspensions.take_messages() {
                 if let Body::Request(action) = request.body
                     && time_s < arbiter_failure_time_s
                 {
-                    let body = Body::Response(arbiter.handle_action(request.key, action));
+                    let body = Body::Response(arbiter.handle_action(asker, request.key, action));
                     suspensions.handle_message(now, to, ArbitrationMessage { body, ..request });
                 }
             }
@@ -526,7 +545,7 @@ mod tests {
         let view = LivenessView { peers, ..LivenessView::default() };
         for (time_s, expected) in [(100, Phase::Restored), (102, Phase::Restored), (103, Phase::Revoking)] {
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
-            suspensions.update_links(now, &view, &ClusterMap::default());
+            suspensions.update_links(now, &view, &ClusterMap::default(), WIRE_VERSION);
             assert_eq!(suspensions.links[0].phase, expected, "time_s={time_s}");
         }
     }
@@ -541,7 +560,7 @@ mod tests {
         for (time_s, version) in [(0, 1), (60, 1), (61, 2)] {
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
             let map = ClusterMap { version, ..ClusterMap::default() };
-            suspensions.update_links(now, &LivenessView::default(), &map);
+            suspensions.update_links(now, &LivenessView::default(), &map, WIRE_VERSION);
             assert_eq!(suspensions.links.is_empty(), version > 1, "time_s={time_s}");
         }
     }
@@ -558,7 +577,7 @@ mod tests {
             assert!(!is_waived || suspensions.waive_node(MonotonicTime::default(), NodeId(1)));
             for time_s in 0..10 {
                 let now = MonotonicTime::default() + Duration::from_secs(time_s);
-                suspensions.update_links(now, &view, &map);
+                suspensions.update_links(now, &view, &map, WIRE_VERSION);
                 for (to, request) in suspensions.take_messages() {
                     let body = Body::Response(Verdict::NotHeld { token: 0 });
                     suspensions.handle_message(now, to, ArbitrationMessage { body, ..request });
@@ -575,7 +594,7 @@ mod tests {
         assert!(suspensions.waive_node(now, node_id));
         let peers = vec![PeerView { node_id, ..PeerView::default() }];
         let view = LivenessView { peers, ..LivenessView::default() };
-        suspensions.update_links(now, &view, &ClusterMap::default());
+        suspensions.update_links(now, &view, &ClusterMap::default(), WIRE_VERSION);
         assert!(suspensions.waive_node(now, node_id));
         suspensions.record_contact(now, node_id, 1);
         assert!(!suspensions.waive_node(now, node_id));

@@ -9,10 +9,10 @@ use zonemeta_liveness::{
     ArbitrationMessage, KEEPALIVE_INTERVAL, StoredSuspensions, SuspensionKey, Suspensions,
 };
 use zonemeta_protocol::{
-    Decommissions, MonotonicTime, NodeId, PlacementRequest, Rejection, ReplicaStatus, Reply, ShardDescriptor,
-    ShardId,
+    Decommissions, Feature, MonotonicTime, NodeId, PlacementRequest, Rejection, ReplicaStatus, Reply,
+    ShardDescriptor, ShardId,
 };
-use zonemeta_replication::LogRecord;
+use zonemeta_replication::{LogRecord, MarkerUpdate};
 
 use super::{NodeContext, Worker};
 use crate::{Effect, PeerFrame};
@@ -26,6 +26,8 @@ pub(super) struct SuspensionLog {
     /// The suspensions that cover the worker's replicas once write `coverage_write_number` is synced.
     covering_keys: Vec<SuspensionKey>,
     coverage_write_number: u64,
+    /// For the boot marker, once the write with this number is synced.
+    marker_update: Option<(u64, MarkerUpdate)>,
 }
 
 const ARBITER_REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -76,6 +78,7 @@ impl Worker {
         drop(suspensions);
         self.update_suspensions();
         self.write_coverage();
+        self.prepare_marker_update();
         self.shards.values().for_each(|shard| shard.replica.discard_stale_bound(&mut self.context));
         if self.context.view.is_started {
             for shard_id in self.context.rollback.list_shards_under_check() {
@@ -89,8 +92,27 @@ impl Worker {
             self.context.record_coverage(self.shards.values().map(|shard| &shard.replica), &self.standbys);
         if self.suspension_log.covering_keys.is_empty() {
             self.suspension_log.covering_keys = keys;
-            self.suspension_log.coverage_write_number =
-                self.context.log_write_number - u64::from(self.context.log_buffer.is_empty());
+            self.suspension_log.coverage_write_number = self.get_latest_write_number();
+        }
+    }
+
+    fn get_latest_write_number(&self) -> u64 {
+        self.context.log_write_number - u64::from(self.context.log_buffer.is_empty())
+    }
+
+    fn prepare_marker_update(&mut self) {
+        if self.suspension_log.marker_update.is_none() {
+            let update = self.context.build_marker_update(self.iter_replicas(), &self.standbys);
+            self.suspension_log.marker_update = Some((self.get_latest_write_number(), update));
+            self.apply_marker_update();
+        }
+    }
+
+    fn apply_marker_update(&mut self) {
+        let log = &mut self.suspension_log;
+        if let Some((_, update)) = log.marker_update.take_if(|(number, _)| *number <= log.synced_write_number)
+        {
+            self.context.rollback.marker.record_replicas(update);
         }
     }
 
@@ -136,6 +158,7 @@ impl Worker {
         if self.context.view.find_peer(from).is_none() {
             self.node.record_contact(&mut suspensions, now, from, 0);
         }
+        self.context.rollback.marker.update_starts(|starts| starts.handle_message(now, from, &message));
         suspensions.handle_message(now, from, message);
         drop(suspensions);
         self.update_suspensions();
@@ -241,7 +264,12 @@ impl Worker {
         if self.index == 0 {
             let context = &self.context;
             let mut suspensions = self.node.lock_suspensions();
-            suspensions.update_links(context.now.monotonic, &context.view, &context.map);
+            let (now, cluster_version) = (context.now.monotonic, self.node.map.get_cluster_version());
+            suspensions.update_links(now, &context.view, &context.map, cluster_version);
+            context.rollback.marker.update_starts(|starts| {
+                starts.update_audits(now, &mut suspensions, Feature::BootMarker.is_enabled(cluster_version))
+                    | starts.record_view(now, &context.view)
+            });
             let has_changed = self.suspension_log.state != Some(suspensions.build_stored_state());
             drop(suspensions);
             if has_changed {
@@ -281,6 +309,7 @@ impl Worker {
 
     pub(super) fn release_arbitration_messages(&mut self, synced_number: u64) {
         self.suspension_log.synced_write_number = synced_number;
+        self.apply_marker_update();
         if self.suspension_log.unsynced_write_number.take_if(|number| *number <= synced_number).is_some() {
             self.send_arbitration_messages();
         }

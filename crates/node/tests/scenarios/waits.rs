@@ -12,24 +12,26 @@ use crate::standbys::*;
 use crate::tails::start_with_incomplete_node;
 
 /// Returns the nodes of [`SHARD`], and a spare node in the zone of each.
-fn start_six_nodes() -> (Cluster, [NodeId; 3], [NodeId; 3]) {
+pub fn start_six_nodes() -> (Cluster, [NodeId; 3], [NodeId; 3]) {
     let (mut cluster, nodes) = Cluster::start();
     let spares = nodes.map(|node_id| cluster.add_node(node_id));
     cluster.put_value(SHARD, LOWER_KEY, 1);
     (cluster, nodes, spares)
 }
 
-fn power_off_nodes(cluster: &mut Cluster, node_ids: &[NodeId]) {
+pub fn power_off_nodes(cluster: &mut Cluster, node_ids: &[NodeId]) {
     node_ids.iter().for_each(|&node_id| cluster[node_id].power_off());
 }
 
-/// Waives the nodes that the running nodes report for the shard, and returns them.
+fn list_running_nodes(cluster: &Cluster) -> Vec<NodeId> {
+    cluster.list_node_ids().into_iter().filter(|&node_id| !cluster[node_id].is_stopped()).collect()
+}
+
+/// Returns the nodes that the running nodes report for the shard.
 #[track_caller]
-fn waive_awaited_nodes(cluster: &mut Cluster, shard_id: ShardId) -> Vec<NodeId> {
-    let mut running_ids = cluster.list_node_ids();
-    running_ids.retain(|&node_id| !cluster[node_id].is_stopped());
+pub fn list_awaited_nodes(cluster: &mut Cluster, shard_id: ShardId) -> Vec<NodeId> {
     let mut awaited_ids = Vec::new();
-    for &node_id in &running_ids {
+    for node_id in list_running_nodes(cluster) {
         let reply = cluster.call_worker(node_id, RequestBody::GetReplicas { worker_index: 0 });
         let Ok(Reply::Replicas { replicas, worker_count: 1, .. }) = reply else { panic!("{reply:?}") };
         let replicas = replicas.into_iter().filter(|replica| replica.shard_id == shard_id);
@@ -37,8 +39,15 @@ fn waive_awaited_nodes(cluster: &mut Cluster, shard_id: ShardId) -> Vec<NodeId> 
     }
     awaited_ids.sort();
     awaited_ids.dedup();
+    awaited_ids
+}
+
+/// Waives the nodes of [`list_awaited_nodes`], and returns them.
+#[track_caller]
+pub fn waive_awaited_nodes(cluster: &mut Cluster, shard_id: ShardId) -> Vec<NodeId> {
+    let awaited_ids = list_awaited_nodes(cluster, shard_id);
     for &node_id in &awaited_ids {
-        for &running_id in &running_ids {
+        for running_id in list_running_nodes(cluster) {
             assert_eq!(cluster.send_waiver(running_id, node_id), Ok(Reply::Done));
         }
     }

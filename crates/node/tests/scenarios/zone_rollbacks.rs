@@ -1,25 +1,99 @@
-//! Rollbacks of several disks that share no shard.
+//! Rollbacks of several disks at once. In each, the reachable nodes lack the value 2, which was acknowledged.
+
+use zonemeta_protocol::{MIN_WIRE_VERSION, NodeId, WIRE_VERSION};
 
 use crate::harness::*;
+use crate::standbys::wait_for_standbys;
+use crate::waits::list_awaited_nodes;
 
-/// The restored disks are those of one zone, so the shard has one of them. journal/zone-rollback-confirms-suspension.md has the proof.
-#[test]
-#[should_panic(expected = "the shard elected a leader without the write")]
-fn known_issue_lose_write_when_voter_is_restored_with_its_arbiter() {
-    let (mut cluster, [partner, restored, outdated]) = Cluster::start();
-    let arbiter = cluster.add_node(restored);
-    let partition = cluster.network.isolate_node(partner);
-    cluster.run_for(5 * SECOND);
-    cluster[outdated].power_off();
-    cluster.run_for(10 * STEP);
-    let old_disks = [restored, arbiter].map(|node_id| (node_id, cluster[node_id].disk.copy_image()));
-    cluster.network.remove_rule(partition);
-    cluster.put_value(SHARD, "key", 1);
-    cluster[partner].power_off();
-    old_disks.into_iter().for_each(|(node_id, disk)| cluster[node_id].replace_disk(disk));
-    cluster[outdated].power_on();
-    cluster.run_for(4 * SECOND);
-    assert!(cluster.find_leader(SHARD).is_none(), "the shard elected a leader without the write");
+/// Requires a wait that names `partner`, and that the return of `partner` ends it without a loss.
+#[track_caller]
+pub fn assert_wait_for_partner(cluster: &mut Cluster, partner: NodeId) {
+    cluster.run_for(8 * SECOND);
+    assert_eq!(cluster.find_leader(SHARD), None, "the shard elected a leader without the write");
+    let awaited_ids = list_awaited_nodes(cluster, SHARD);
+    assert!(awaited_ids.contains(&partner), "awaited_ids={awaited_ids:?}; expected {partner} among them");
     cluster[partner].power_on();
     cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn keep_write_when_voter_is_restored_with_its_arbiter() {
+    for version in MIN_WIRE_VERSION..=WIRE_VERSION {
+        let (mut cluster, [partner, restored, outdated]) =
+            Cluster::start_with(0, |settings| settings.initial_cluster_version = version);
+        let arbiter = cluster.add_node(restored);
+        let partition = cluster.network.isolate_node(partner);
+        cluster.run_for(5 * SECOND);
+        cluster[outdated].power_off();
+        cluster.run_for(10 * STEP);
+        let old_disks = [restored, arbiter].map(|node_id| (node_id, cluster[node_id].disk.copy_image()));
+        cluster.network.remove_rule(partition);
+        cluster.put_value(SHARD, "key", 2);
+        cluster[partner].power_off();
+        old_disks.into_iter().for_each(|(node_id, disk)| cluster[node_id].replace_disk(disk));
+        cluster[outdated].power_on();
+        assert_wait_for_partner(&mut cluster, partner);
+    }
+}
+
+/// The two restored nodes are in different zones and share no shard.
+#[test]
+fn keep_write_when_voter_is_restored_with_arbiter_of_other_zone() {
+    let (mut cluster, [partner, restored, outdated]) = Cluster::start();
+    let [local_arbiter, remote_arbiter] = [restored, outdated].map(|node_id| cluster.add_node(node_id));
+    let partition = cluster.network.isolate_node(partner);
+    // Makes `remote_arbiter` the arbiter of its zone.
+    let rule = cluster.network.hold_packets(move |header| {
+        (header.from, header.to, header.kind) == (outdated, restored, Kind::Arbitration)
+    });
+    cluster.run_for(5 * SECOND);
+    [outdated, local_arbiter].into_iter().for_each(|node_id| cluster[node_id].power_off());
+    cluster.network.remove_rule(rule);
+    cluster.run_for(10 * STEP);
+    let old_disks = [restored, remote_arbiter].map(|node_id| (node_id, cluster[node_id].disk.copy_image()));
+    cluster.network.remove_rule(partition);
+    cluster.put_value(SHARD, "key", 2);
+    cluster[partner].power_off();
+    old_disks.into_iter().for_each(|(node_id, disk)| cluster[node_id].replace_disk(disk));
+    [outdated, local_arbiter].into_iter().for_each(|node_id| cluster[node_id].power_on());
+    assert_wait_for_partner(&mut cluster, partner);
+}
+
+fn restore_standby_with_voter(is_voter_wiped: bool) {
+    for version in MIN_WIRE_VERSION..=WIRE_VERSION {
+        let (mut cluster, [restored, outdated, absent]) = Cluster::start_with(0, |settings| {
+            (settings.initial_cluster_version, settings.replication.standby_delay) = (version, 3 * SECOND)
+        });
+        let standbys = [restored, outdated].map(|node_id| cluster.add_node(node_id));
+        cluster.put_value(SHARD, "key", 1);
+        let partition = cluster.network.isolate_node(absent);
+        wait_for_standbys(&mut cluster, standbys.into());
+        cluster.run_for(3 * SECOND);
+        let second_partition = cluster.network.isolate_nodes([outdated, standbys[1]]);
+        cluster.run_for(10 * STEP);
+        let [voter_disk, standby_disk] = [restored, standbys[0]].map(|id| cluster[id].disk.copy_image());
+        cluster.network.remove_rule(partition);
+        cluster.run_for(3 * SECOND);
+        cluster.put_value(SHARD, "key", 2);
+        cluster[absent].power_off();
+        cluster[standbys[0]].replace_disk(standby_disk);
+        if is_voter_wiped {
+            cluster[restored].wipe_disk()
+        } else {
+            cluster[restored].replace_disk(voter_disk)
+        }
+        cluster.network.remove_rule(second_partition);
+        assert_wait_for_partner(&mut cluster, absent);
+    }
+}
+
+#[test]
+fn keep_write_when_voter_is_restored_with_its_standby() {
+    restore_standby_with_voter(false);
+}
+
+#[test]
+fn keep_write_when_standby_is_restored_beside_wiped_voter() {
+    restore_standby_with_voter(true);
 }

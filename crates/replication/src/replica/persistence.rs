@@ -131,7 +131,7 @@ impl Replica {
     }
 
     fn send_raft_messages(&mut self, context: &mut ReplicaContext, messages: Vec<OutgoingMessage>) {
-        if messages.is_empty() || !self.is_under_check(context) {
+        if messages.is_empty() || !self.is_checked(context) {
             return;
         }
         for (to, mut message) in messages {

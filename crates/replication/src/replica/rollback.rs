@@ -5,6 +5,7 @@ use zonemeta_protocol::{NodeId, codec};
 
 use super::Replica;
 use crate::command::Command;
+use crate::membership::Membership;
 use crate::message::{Body, Kind};
 use crate::rollback::{
     Bound, Configuration, DelegatedState, LocalVoter, ReplicaKey, RollbackMessage, VoterState,
@@ -44,7 +45,11 @@ impl Replica {
         (self.get_shard_id(), self.header.replica_id)
     }
 
-    pub(super) fn is_under_check(&self, context: &ReplicaContext) -> bool {
+    pub(crate) fn get_membership(&self) -> &Membership {
+        &self.header.membership
+    }
+
+    pub(super) fn is_checked(&self, context: &ReplicaContext) -> bool {
         context.rollback.find_bound(self.get_key()).is_some()
     }
 
@@ -84,7 +89,7 @@ impl Replica {
 
     /// Call at each tick while the shard has a rollback check, and after each of its messages.
     pub fn advance_rollback_check(&mut self, context: &mut ReplicaContext) {
-        if self.is_under_check(context)
+        if self.is_checked(context)
             || !context.advance_rollback_check(self.get_key(), Some(self.build_voter_state(context)))
         {
             return;

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use zonemeta_liveness::{Suspension, SuspensionKey, SuspensionView};
+use zonemeta_liveness::{ObservedStart, Suspension, SuspensionKey, SuspensionView};
 use zonemeta_protocol::{ERA_SHIFT, MonotonicTime, NodeId, PositionRange};
 
 use crate::ReplicaId;
 use crate::membership::{Member, Membership, Role};
+use crate::quorum::QuorumRule;
 
 /// The term and the index of a log's last entry. The higher log is the more up to date.
 pub(crate) type LogEnd = (u64, u64);
@@ -35,6 +36,13 @@ pub(crate) struct Configuration {
     pub unsplit_range: PositionRange,
 }
 
+impl Configuration {
+    /// The log that a recovery has lost can be longer than the recovered one.
+    fn get_rank(&self) -> (u64, u64) {
+        (self.generation >> ERA_SHIFT, self.commit_index)
+    }
+}
+
 /// A voter's state at some time during a suspension by its node. It stands in for the voter's answer to the
 /// suspended peer, as long as the suspension is in force.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +61,8 @@ pub(crate) struct Bound {
     pub source: NodeId,
     pub source_nonce: u64,
     pub computed_at: MonotonicTime,
+    /// Whether the boot marker has shown that the replica has forgotten nothing.
+    pub is_intact: bool,
 }
 
 #[derive(Default)]
@@ -60,9 +70,33 @@ pub(super) struct RollbackCheck {
     pub states: BTreeMap<ReplicaId, VoterState>,
     /// Those whose suspension is not confirmed yet.
     pub delegated_states: BTreeMap<ReplicaId, DelegatedState>,
+    /// What the node of each member has seen of this one.
+    pub observed_starts: BTreeMap<ReplicaId, Vec<ObservedStart>>,
     /// Replicas that have sent a message. They may know a later membership.
     pub senders: BTreeSet<ReplicaId>,
     pub queried_at: BTreeMap<ReplicaId, MonotonicTime>,
+}
+
+/// Returns the members of `rule` that the check of `local_id` needs besides those that `is_known` selects.
+fn list_unknown_members(
+    rule: QuorumRule<'_>,
+    local_id: ReplicaId,
+    is_known: impl Fn(&Member) -> bool,
+) -> Vec<Member> {
+    let is_known = |member: &Member| member.id == local_id || !member.has_disk() || is_known(member);
+    let has_unknown_quorum = rule.find_value(|member| member.id == local_id || !is_known(member));
+    let may_have_led = |member: &Member| {
+        has_member(rule, local_id)
+            && !member.id.is_standby()
+            && member.id.get_node_id() != local_id.get_node_id()
+            && !(local_id.is_standby() && rule.is_absent(member.id))
+    };
+    let unknown = rule.iter_members().filter(|member| !is_known(member));
+    unknown.filter(|member| has_unknown_quorum || may_have_led(member)).copied().collect()
+}
+
+fn has_member(rule: QuorumRule<'_>, id: ReplicaId) -> bool {
+    rule.iter_members().any(|member| member.id == id)
 }
 
 impl RollbackCheck {
@@ -78,10 +112,8 @@ impl RollbackCheck {
         self.states.values().filter_map(|state| state.configuration.as_ref())
     }
 
-    /// The log that a recovery has lost can be longer than the recovered one.
     pub fn find_latest_configuration(&self) -> Option<&Configuration> {
-        self.iter_configurations()
-            .max_by_key(|configuration| (configuration.generation >> ERA_SHIFT, configuration.commit_index))
+        self.iter_configurations().max_by_key(|configuration| configuration.get_rank())
     }
 
     pub fn find_unsplit_range(&self) -> Option<&PositionRange> {
@@ -126,7 +158,7 @@ impl RollbackCheck {
     /// the replica has sent nothing that its disk lacks.
     ///
     /// A standby needs the answers of the voters with a whole vote, which also bound what other leaders have sent it.
-    /// It can do without one only if it [has accounted for them](Rollback check::has_accounted_for_leaders).
+    /// It can do without one only if it [has accounted for them](RollbackCheck::has_accounted_for_leaders).
     pub fn list_awaited_voters(
         &self,
         local_id: ReplicaId,
@@ -139,28 +171,53 @@ impl RollbackCheck {
             !local_id.is_standby() || self.has_accounted_for_leaders(local_id, &is_covered);
         let mut awaited = Vec::new();
         for rule in membership.iter_quorum_rules() {
-            let is_local_member = rule.iter_members().any(|member| member.id == local_id);
-            let is_known = |member: &Member| {
+            awaited.extend(list_unknown_members(rule, local_id, |member| {
                 let node_id = member.id.get_node_id();
-                member.id == local_id
-                    || !member.has_disk()
-                    || has_answered(member)
+                has_answered(member)
                     || suspensions.waived_nodes.contains(&node_id)
-                    || is_local_member && may_use_coverage && is_covered(node_id)
-            };
-            let has_unknown_quorum = rule.find_value(|member| member.id == local_id || !is_known(member));
-            let may_have_led = |member: &Member| {
-                is_local_member
-                    && !member.id.is_standby()
-                    && member.id.get_node_id() != local_id.get_node_id()
-                    && !(local_id.is_standby() && rule.is_absent(member.id))
-            };
-            awaited.extend(
-                rule.iter_members()
-                    .filter(|member| !is_known(member) && (has_unknown_quorum || may_have_led(member))),
-            );
+                    || has_member(rule, local_id) && may_use_coverage && is_covered(node_id)
+            }));
         }
         Some(awaited)
+    }
+
+    /// Whether every check of `local_id` since the commit of `earlier` has needed a member that `is_selected`.
+    ///
+    /// Such a check used a membership between the predecessor of `earlier`, which shares one of its rules, and the latest.
+    pub fn requires_one_of(
+        &self,
+        local_id: ReplicaId,
+        earlier: &Membership,
+        is_selected: impl Fn(ReplicaId) -> bool,
+    ) -> bool {
+        let Some(Configuration { membership: latest, .. }) = self.find_latest_configuration() else {
+            return false;
+        };
+        let has_always_voted = |id| {
+            [earlier, latest]
+                .iter()
+                .all(|membership| membership.iter_quorum_members().any(|member| member.id == id))
+        };
+        let selected_ids =
+            Vec::from_iter(self.states.keys().copied().filter(|&id| has_always_voted(id) && is_selected(id)));
+        let needs_selected = |rule| {
+            !list_unknown_members(rule, local_id, |member| !selected_ids.contains(&member.id)).is_empty()
+        };
+        earlier.iter_quorum_rules().all(needs_selected) && latest.iter_quorum_rules().any(needs_selected)
+    }
+
+    /// Raises `state`, of the replica that has completed this check, to all that the replica may have forgotten.
+    pub fn raise_state(&self, state: &mut VoterState, bound: Bound) {
+        state.term = state.term.max(bound.term);
+        if state.log_end < bound.log_end {
+            (state.log_end, state.change_horizon) = (bound.log_end, None);
+            let configurations = || self.iter_configurations().chain(&state.configuration);
+            let latest = configurations().max_by_key(|configuration| configuration.get_rank());
+            let range = configurations().map(|known| &known.unsplit_range).min_by_key(|range| &range.end);
+            state.configuration = latest
+                .zip(range)
+                .map(|(latest, range)| Configuration { unsplit_range: range.clone(), ..latest.clone() });
+        }
     }
 
     pub fn compute_bound(&self, computed_at: MonotonicTime) -> Bound {
@@ -174,7 +231,7 @@ impl RollbackCheck {
             .filter_map(|voter| self.states.get_key_value(&voter.id))
             .map(|(id, state)| (state.log_end, id.get_node_id(), state.nonce));
         let (log_end, source, source_nonce) = log_ends.max().unwrap_or_default();
-        Bound { term, log_end, source, source_nonce, computed_at }
+        Bound { term, log_end, source, source_nonce, computed_at, is_intact: false }
     }
 }
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{DiskId, NodeId};
+use zonemeta_liveness::ObservedStart;
+use zonemeta_protocol::codec::Tagged;
+use zonemeta_protocol::{DiskId, Feature, NodeId};
 
 use super::{DelegatedState, LocalVoter, ReplicaKey, VoterState};
 use crate::message::Body;
@@ -25,6 +27,11 @@ pub(crate) enum RollbackMessage {
         nonce: u64,
         state: VoterState,
         change_horizon: Option<u64>,
+    },
+    /// Precedes an answer. Requires [`Feature::BootMarker`].
+    ObservedStarts {
+        nonce: u64,
+        starts: Tagged<Vec<ObservedStart>>,
     },
 }
 
@@ -95,6 +102,13 @@ impl ReplicaContext {
                 let answer = RollbackMessage::Answer { nonce, state, delegated_states };
                 self.handle_rollback_message(local, key, from, answer);
             }
+            RollbackMessage::ObservedStarts { nonce, starts } => {
+                if let Some(check) =
+                    self.rollback.pending_checks.get_mut(&key).filter(|_| nonce == self.rollback.nonce)
+                {
+                    check.observed_starts.insert(from, starts.0);
+                }
+            }
             RollbackMessage::Delegation(delegated) => {
                 let subject = (key.0, delegated.suspension.key.peer_id, from.get_node_id());
                 // The earliest state of a suspension has the lowest bound.
@@ -122,12 +136,22 @@ impl ReplicaContext {
             .retain(|&(id, _, delegating_node), _| (id, delegating_node) != (shard_id, asking_node));
         let subjects = (shard_id, asking_node, NodeId(0))..=(shard_id, asking_node, NodeId(u16::MAX));
         let delegated_states = delegated_states.range(subjects).map(|(_, state)| state.clone()).collect();
-        let state = match local.filter(|replica| replica.get_replica_id() >= key.1) {
+        let local = local.filter(|replica| replica.get_replica_id() >= key.1);
+        let mut state = match local {
             Some(replica) if replica.get_replica_id() == key.1 => replica.build_voter_state(self),
             Some(replacement) => VoterState { log_end: (0, 0), ..replacement.build_voter_state(self) },
             None if self.may_have_left_shard(key, query) => return,
             None => VoterState::default(),
         };
+        // The disks of a zone can be restored together, so the state that this one holds is no evidence there.
+        if self.may_share_zone(asking_node) {
+            let local_key = (shard_id, local.map_or(key.1, LocalVoter::get_replica_id));
+            let Some(bound) = self.rollback.find_bound(local_key) else { return };
+            if let Some(check) = self.rollback.completed_checks.get(&local_key) {
+                check.raise_state(&mut state, bound);
+            }
+        }
+        self.send_observed_starts(key, from, query.nonce);
         let (nonce, change_horizon) = (query.nonce, state.change_horizon);
         let answer = if from.is_standby() {
             RollbackMessage::AnswerToStandby { nonce, state, change_horizon }
@@ -135,6 +159,22 @@ impl ReplicaContext {
             RollbackMessage::Answer { nonce, state, delegated_states }
         };
         self.send_rollback_message(key, from, answer);
+    }
+
+    /// The map of a restored disk can lack either node.
+    fn may_share_zone(&self, node_id: NodeId) -> bool {
+        let nodes = self.map.find_node(self.node_id).zip(self.map.find_node(node_id));
+        nodes.is_none_or(|(local, other)| local.zone == other.zone)
+    }
+
+    /// Records the asking incarnation first, which is in the view.
+    fn send_observed_starts(&mut self, key: ReplicaKey, to: ReplicaId, nonce: u64) {
+        self.rollback.marker.update_starts(|starts| starts.record_view(self.now.monotonic, &self.view));
+        if Feature::BootMarker.is_enabled(self.cluster_version) {
+            let may_be_intact = self.rollback.find_bound(key).is_none_or(|bound| bound.is_intact);
+            let starts = Tagged(self.rollback.marker.list_starts(key, may_be_intact, to.get_node_id()));
+            self.send_rollback_message(key, to, RollbackMessage::ObservedStarts { nonce, starts });
+        }
     }
 
     /// A replica that has left knows nothing of the later voters, so its answer would hide them.

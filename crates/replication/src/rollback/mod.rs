@@ -5,7 +5,8 @@
 //! votes only in later ones, and only for a log that is as up to date as every checked one. It is *current* once
 //! its own log is.
 //!
-//! An unreachable voter is not needed if the link between the two nodes was suspended at the start
+//! A replica that the [`BootMarker`] shows to be intact is current without the others. Otherwise, an unreachable voter
+//! is not needed if the link between the two nodes was suspended at the start
 //! ([`zonemeta_liveness::Suspensions`]):
 //!
 //! - By this node, and its log records that the replica was current during the suspension.
@@ -14,6 +15,7 @@
 //! docs/rollback.md has the argument.
 
 mod check;
+mod marker;
 mod messages;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +26,7 @@ use zonemeta_protocol::{MonotonicTime, NodeId, PositionRange, ShardDescriptor, S
 
 use self::check::RollbackCheck;
 pub(crate) use self::check::{Bound, Configuration, DelegatedState, LogEnd, VoterState};
+pub use self::marker::{BootMarker, MarkerUpdate};
 pub(crate) use self::messages::RollbackMessage;
 use crate::log_record::CompleteVoter;
 use crate::membership::{Member, Membership};
@@ -100,6 +103,7 @@ fn covers_replica(
 #[derive(Default)]
 pub struct RollbackChecks {
     pub suspensions: SuspensionView,
+    pub marker: Arc<BootMarker>,
     shards_under_check: Arc<ShardsUnderCheck>,
     /// Of the incarnation.
     pub(crate) nonce: u64,
@@ -125,6 +129,7 @@ impl RollbackChecks {
     pub fn new(
         nonce: u64,
         suspensions: SuspensionView,
+        marker: Arc<BootMarker>,
         shards_under_check: Arc<ShardsUnderCheck>,
         replayed_coverage: Arc<CoveredReplicas>,
     ) -> RollbackChecks {
@@ -135,6 +140,7 @@ impl RollbackChecks {
             logged_complete_voters,
             nonce,
             suspensions,
+            marker,
             shards_under_check,
             replayed_coverage,
             logged_coverage,
@@ -162,6 +168,10 @@ impl RollbackChecks {
     /// Returns `None` until the replica's rollback check is complete.
     pub(crate) fn find_bound(&self, key: ReplicaKey) -> Option<Bound> {
         self.bounds.get(&key).copied()
+    }
+
+    fn is_intact(&self, key: ReplicaKey) -> bool {
+        self.find_bound(key).is_some_and(|bound| bound.is_intact)
     }
 
     /// A shard that a split created after the process started has no past to forget.
@@ -223,11 +233,12 @@ impl RollbackChecks {
 
     /// Whether the replica has sent `node_id` nothing that its disk lacks.
     fn is_covered(&self, key: ReplicaKey, range: &PositionRange, node_id: NodeId) -> bool {
-        self.replayed_coverage.iter().any(|(suspension, replicas)| {
-            suspension.peer_id == node_id
-                && self.suspensions.confirmed_keys.contains(suspension)
-                && covers_replica(replicas, key, range)
-        })
+        self.is_intact(key)
+            || self.replayed_coverage.iter().any(|(suspension, replicas)| {
+                suspension.peer_id == node_id
+                    && self.suspensions.confirmed_keys.contains(suspension)
+                    && covers_replica(replicas, key, range)
+            })
     }
 
     /// Returns the range in which every child of the current `replica` is from a later split. A learner that has skipped its
@@ -246,7 +257,14 @@ impl RollbackChecks {
 
     /// Returns whether this call has completed the rollback check.
     fn complete_check(&mut self, now: MonotonicTime, key: ReplicaKey) -> bool {
-        if self.list_awaited_voters(key).is_none_or(|voters| !voters.is_empty()) {
+        let check = &self.pending_checks[&key];
+        if !self.is_intact(key) && self.marker.is_replica_intact(key, check) {
+            let term = check.states.get(&key.1).map_or(0, |state| state.term);
+            self.bounds.insert(key, Bound { term, is_intact: true, ..Bound::default() });
+        }
+        // An intact standby votes already. Its check continues, because a replica on its node may need the result.
+        let needs_voters = !self.is_intact(key) || key.1.is_standby();
+        if needs_voters && self.list_awaited_voters(key).is_none_or(|voters| !voters.is_empty()) {
             return false;
         }
         let check = self.pending_checks.remove(&key).expect("only a check has awaited voters");
@@ -265,7 +283,7 @@ impl RollbackChecks {
                 self.shards_under_check.lock_learners().extend(local_ids.map(|id| (key.0, id)));
             }
         }
-        self.bounds.insert(key, check.compute_bound(now));
+        self.bounds.entry(key).or_insert_with(|| check.compute_bound(now));
         self.completed_checks.insert(key, check);
         true
     }
@@ -312,7 +330,7 @@ impl ReplicaContext {
         for &key in &keys {
             let covered = self.rollback.logged_coverage.get(&key);
             let is_new = |key: &ReplicaKey| covered.is_none_or(|covered| !covered.contains_key(key));
-            let standby_keys = standbys.iter_current_keys(self).filter(is_new);
+            let standby_keys = standbys.iter_current_memberships(self).map(|(key, _)| key).filter(is_new);
             let new_replicas = Vec::from_iter(
                 replicas.clone().filter(|replica| is_new(&replica.get_key()) && replica.is_current(self)),
             );

@@ -20,6 +20,7 @@ use zonemeta_storage::StorageResult;
 pub(crate) use self::messages::{StandbyAppend, StandbyResponse};
 pub(crate) use self::search::ZoneSearch;
 pub use self::voter::{Standby, StandbyHeader};
+use crate::membership::Membership;
 use crate::message::Body;
 use crate::rollback::{LocalVoter, ReplicaKey};
 use crate::{ReplicaContext, ReplicaId, ShardMessage};
@@ -66,7 +67,7 @@ impl Standbys {
 
     /// Returns the reply, if it depends on the log.
     fn dispatch_message(&mut self, context: &mut ReplicaContext, message: ShardMessage) -> Option<Body> {
-        let (shard_id, to) = (message.shard_id, message.to);
+        let (shard_id, from, to) = (message.shard_id, message.from, message.to);
         if let Body::StandbyAppend(append) = &message.body
             && self.by_shard.get(&shard_id).is_none_or(|standby| standby.get_replica_id() < to)
         {
@@ -86,7 +87,7 @@ impl Standbys {
         match remaining {
             Some(message) => standby.handle_message(context, message),
             None => {
-                standby.advance_rollback_check(context);
+                standby.handle_rollback_check_message(context, from);
                 None
             }
         }
@@ -141,11 +142,12 @@ impl Standbys {
             .is_some_and(|standby| standby.get_replica_id() == replica_id && !standby.is_removed())
     }
 
-    pub(crate) fn iter_current_keys<'a>(
+    pub(crate) fn iter_current_memberships<'a>(
         &'a self,
         context: &'a ReplicaContext,
-    ) -> impl Iterator<Item = ReplicaKey> {
-        self.by_shard.values().filter(|standby| standby.is_current(context)).map(Standby::get_key)
+    ) -> impl Iterator<Item = (ReplicaKey, &'a Membership)> {
+        let standbys = self.by_shard.values().filter(|standby| standby.is_current(context));
+        standbys.map(|standby| (standby.get_key(), standby.get_membership()))
     }
 
     pub fn iter_shard_ids(&self) -> impl Iterator<Item = ShardId> {

@@ -12,6 +12,7 @@ use super::{StandbyAppend, StandbyResponse, ZoneSearch};
 use crate::archive::EntryArchive;
 use crate::log_record::{EntryId, LogChange, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
+use crate::membership::Membership;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica::{
     Binding, MAX_FOLLOWER_WRITE_PRESSURE, TAIL_RETRANSMISSION_INTERVAL, TailMessage, TailSource,
@@ -112,6 +113,10 @@ impl Standby {
 
     pub(super) fn get_key(&self) -> ReplicaKey {
         (self.header.shard_id, self.header.replica_id)
+    }
+
+    pub(super) fn get_membership(&self) -> &Membership {
+        &self.header.configuration.membership
     }
 
     pub(super) fn is_removed(&self) -> bool {
@@ -225,7 +230,15 @@ impl Standby {
         Some(bound)
     }
 
-    pub(super) fn advance_rollback_check(&self, context: &mut ReplicaContext) {
+    /// A `sender` in the same zone gets no answer before this standby's own check is complete.
+    pub(super) fn handle_rollback_check_message(&self, context: &mut ReplicaContext, sender: ReplicaId) {
+        if !self.is_removed() && context.rollback.find_bound(self.get_key()).is_none() {
+            context.rollback.start_rollback_check(self.get_key(), sender);
+        }
+        self.advance_rollback_check(context);
+    }
+
+    fn advance_rollback_check(&self, context: &mut ReplicaContext) {
         if context.rollback.has_rollback_check(self.get_key()) {
             context.advance_rollback_check(self.get_key(), Some(self.build_voter_state(context)));
         }

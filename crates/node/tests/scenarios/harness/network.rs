@@ -103,6 +103,11 @@ impl Network {
         self.hold_packets(move |header| header.has_endpoint(node_id))
     }
 
+    /// The nodes still reach each other.
+    pub fn isolate_nodes<const N: usize>(&mut self, node_ids: [NodeId; N]) -> RuleId {
+        self.hold_packets(move |header| node_ids.contains(&header.from) != node_ids.contains(&header.to))
+    }
+
     pub fn cut_link(&mut self, first: NodeId, second: NodeId) -> RuleId {
         self.hold_packets(move |header| header.has_endpoint(first) && header.has_endpoint(second))
     }

@@ -1,0 +1,176 @@
+//! Tells a restarted node whether a copy of its data directory has run meanwhile, which its boot marker cannot show.
+//!
+//! A copy takes part in a shard only after its rollback check has had each voter's answer, or a confirmed suspension
+//! of the link to that voter. A node therefore records the incarnations of each peer before it answers them, and
+//! *audits* each of its suspensions afterwards: it asks the arbiters to whom they have confirmed it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{MonotonicTime, NodeId};
+
+use super::{ArbitrationMessage, Body, RETRY_INTERVAL, Suspension, SuspensionKey, Suspensions};
+use crate::{DiskHistory, LivenessView, SUPPORT_DURATION};
+
+const MAX_STARTS_PER_PEER: usize = 16;
+/// An audit fails if too few arbiters have reported after this time.
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One incarnation of a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObservedStart {
+    nonce: u64,
+    /// The number of the observer's latest incarnation that saw it run after all earlier entries of its list, or 0.
+    observer_number: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Audit {
+    suspension: Suspension,
+    /// Whether an earlier process began the suspension, so that a copy of this directory can have relied on it.
+    is_inherited: bool,
+    reporters: BTreeSet<NodeId>,
+    /// The deadline and the time of the next request, once the link no longer has the suspension.
+    #[serde(skip)]
+    timers: Option<(MonotonicTime, MonotonicTime)>,
+}
+
+/// A part of the boot marker. It must be stored after each call that returns true, before the node sends anything.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ObservedStarts {
+    /// Oldest first. A list lacks no incarnation that has passed a rollback check with this node since its first entry.
+    starts: BTreeMap<NodeId, Vec<ObservedStart>>,
+    audits: BTreeMap<SuspensionKey, Audit>,
+    /// By peer: a copy of this directory may have done without that peer before the local incarnation with this number.
+    bypass_numbers: BTreeMap<NodeId, u64>,
+    #[serde(skip)]
+    changed_at: BTreeMap<NodeId, MonotonicTime>,
+    #[serde(skip)]
+    history: DiskHistory,
+}
+
+impl ObservedStarts {
+    /// `history` ends with the new incarnation.
+    pub fn record_local_start(&mut self, history: DiskHistory) {
+        self.history = history;
+        self.audits.values_mut().for_each(|audit| audit.is_inherited = true);
+    }
+
+    pub fn get_local_number(&self) -> u64 {
+        self.history.get_latest_start().map_or(0, |start| start.incarnation.number)
+    }
+
+    /// Call before a worker uses `view`. Returns whether the stored state has changed.
+    pub fn record_view(&mut self, now: MonotonicTime, view: &LivenessView) -> bool {
+        let (observer_number, mut has_changed) = (self.get_local_number(), false);
+        for peer in &view.peers {
+            let Some(incarnation) = peer.incarnation else { continue };
+            let start = ObservedStart { nonce: incarnation.nonce, observer_number };
+            if self.starts.get(&peer.node_id).and_then(|starts| starts.last()) == Some(&start) {
+                continue;
+            }
+            has_changed |= self.append_start(now, peer.node_id, start.nonce);
+            // Such support answers a heartbeat that was sent after the change. A view or a heartbeat can be delayed.
+            let min_expiry =
+                self.changed_at.get(&peer.node_id).copied().unwrap_or_default() + SUPPORT_DURATION;
+            if peer.received_support.is_some_and(|support| support.expires_at > min_expiry) {
+                let starts = self.starts.entry(peer.node_id).or_default();
+                starts.retain(|known| known.nonce != start.nonce);
+                starts.push(start);
+                has_changed = true;
+            }
+        }
+        has_changed
+    }
+
+    fn append_start(&mut self, now: MonotonicTime, peer_id: NodeId, nonce: u64) -> bool {
+        let starts = self.starts.entry(peer_id).or_default();
+        let is_new = starts.iter().all(|start| start.nonce != nonce);
+        if is_new {
+            starts.push(ObservedStart { nonce, observer_number: 0 });
+            starts.drain(..starts.len().saturating_sub(MAX_STARTS_PER_PEER));
+            self.changed_at.insert(peer_id, now);
+        }
+        is_new
+    }
+
+    /// Call after [`Suspensions::update_links`]. Without `may_send`, every audit fails. Returns whether the stored state
+    /// has changed.
+    pub fn update_audits(
+        &mut self,
+        now: MonotonicTime,
+        suspensions: &mut Suspensions,
+        may_send: bool,
+    ) -> bool {
+        let previous_count = self.audits.len();
+        let mut suspended_keys = BTreeSet::new();
+        for suspension in suspensions.iter_suspended_links().map(|link| &link.suspension) {
+            suspended_keys.insert(suspension.key);
+            self.audits.entry(suspension.key).or_insert_with(|| Audit {
+                suspension: suspension.clone(),
+                is_inherited: false,
+                reporters: BTreeSet::new(),
+                timers: None,
+            });
+        }
+        let mut failed_keys = Vec::new();
+        for (&key, audit) in self.audits.iter_mut().filter(|(key, _)| !suspended_keys.contains(key)) {
+            let (deadline, send_at) = audit.timers.get_or_insert((now + AUDIT_TIMEOUT, now));
+            if !may_send || now >= *deadline {
+                failed_keys.push(key);
+            } else if now >= *send_at {
+                *send_at = now + RETRY_INTERVAL;
+                for &arbiter in audit.suspension.arbiters.iter().filter(|id| !audit.reporters.contains(id)) {
+                    suspensions.send_message(arbiter, key, suspensions.nonce, Body::AuditRequest);
+                }
+            }
+        }
+        let has_changed = self.audits.len() > previous_count || !failed_keys.is_empty();
+        for key in failed_keys {
+            self.starts.remove(&key.peer_id);
+            self.changed_at.insert(key.peer_id, now);
+            if self.audits.remove(&key).is_some_and(|audit| audit.is_inherited) {
+                self.bypass_numbers.insert(key.peer_id, self.get_local_number());
+            }
+        }
+        has_changed
+    }
+
+    /// Call with each arbitration message. Returns whether the stored state has changed.
+    pub fn handle_message(&mut self, now: MonotonicTime, from: NodeId, message: &ArbitrationMessage) -> bool {
+        let ArbitrationMessage { key, body: Body::AuditReport(askers), .. } = message else { return false };
+        let Some(audit) = self.audits.get_mut(key) else { return false };
+        audit.reporters.insert(from);
+        let is_inherited = audit.is_inherited;
+        if audit.reporters.len() >= audit.suspension.get_revocation_quorum() {
+            self.audits.remove(key);
+        }
+        for &(node_id, nonce) in askers {
+            if node_id == key.peer_id {
+                self.append_start(now, node_id, nonce);
+            } else if is_inherited && self.history.find_number(nonce).is_none() {
+                self.bypass_numbers.insert(key.peer_id, self.get_local_number());
+            }
+        }
+        true
+    }
+
+    /// Returns the incarnations of `peer_id`, from the first that a local incarnation numbered `min_number` or higher saw
+    /// running. Returns none while a suspension of the link awaits its audit.
+    pub fn list_starts(&self, peer_id: NodeId, min_number: u64) -> Vec<ObservedStart> {
+        let is_audited = self.audits.keys().all(|key| key.peer_id != peer_id);
+        let starts = self.starts.get(&peer_id).filter(|_| is_audited).into_iter().flatten();
+        starts.copied().skip_while(|start| start.observer_number < min_number).collect()
+    }
+
+    /// Whether `starts`, which `peer_id` has listed, shows that no copy of this directory has passed a rollback check with
+    /// that peer since the local incarnation with `number`.
+    pub fn excludes_copies(&self, peer_id: NodeId, starts: &[ObservedStart], number: u64) -> bool {
+        let mut local_starts =
+            starts.iter().rev().map_while(|start| Some((start, self.history.find_number(start.nonce)?)));
+        local_starts.any(|(start, start_number)| start.observer_number > 0 && start_number <= number)
+            && self.bypass_numbers.get(&peer_id).is_none_or(|&bypass_number| bypass_number <= number)
+            && !self.audits.iter().any(|(key, audit)| key.peer_id == peer_id && audit.is_inherited)
+    }
+}
