@@ -1,5 +1,7 @@
 # Versions went backward when a recovery lost a bucket's recreation
 
+From cluster version 7 on, [recovery epochs](recovery-epochs.md) replace this design and its tests.
+
 **Found by** an independent model-run review of the fixes to versions.
 
 A bucket was deleted and created again while one node was down, and a put got a version above 2^45. The other two nodes were then lost.

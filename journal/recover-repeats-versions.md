@@ -1,5 +1,7 @@
 # Versions could repeat after a recovery
 
+From cluster version 7 on, [recovery epochs](recovery-epochs.md) replace this design and its tests.
+
 **Found by** reading: the first case by the model that built `admin recover`, the second by an independent model-run review.
 
 | Case | Cause | Fix |

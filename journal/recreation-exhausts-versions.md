@@ -1,5 +1,7 @@
 # One import let recreations use up another bucket's name
 
+From cluster version 7 on, [recovery epochs](recovery-epochs.md) replace this design and its tests.
+
 **Found by** an independent model-run test of the limits. After an import of version 2^44, an unrelated bucket could be recreated only 512 times.
 
 **Cause.** An import raised the counter that a shard's buckets share, and each recreation adds that counter to the name's base.

@@ -1,5 +1,7 @@
 # A bucket that was created again after a recovery passed the floor of an export
 
+From cluster version 7 on, [recovery epochs](recovery-epochs.md) replace this design and its tests.
+
 **Found by** an independent model-run review of the fixes to versions, and shown on the controller's state machine.
 
 A bucket was exported and deleted, the controller was recovered, and the name was used again. That bucket started just above 2^45, where a

@@ -1,5 +1,7 @@
 # A restored bucket assigned versions below those of its recovered source
 
+From cluster version 7 on, [recovery epochs](recovery-epochs.md) replace this design and its tests.
+
 **Found by** an independent model-run review of the recovery's fixes.
 
 A cluster was exported, and then lost two zones and was recovered. A put there got version 35253091565572. After an import of the export

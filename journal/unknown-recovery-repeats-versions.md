@@ -1,5 +1,7 @@
 # A second recovery repeated the versions of one that no running node knew
 
+From cluster version 7 on, [recovery epochs](recovery-epochs.md) replace this design and its tests.
+
 **Found by** an independent model-run review of the recovery's fixes. [Both recoveries get one era](earlier-recovery-supersedes-later.md), so both
 added the same constant to the survivor's counter, and two puts of one key got the same version.
 

@@ -1,5 +1,7 @@
 # Versions across bucket recreation
 
+From cluster version 7 on, [recovery epochs](recovery-epochs.md) replace this design and its tests.
+
 **Problem.** A version came from its shard's counter. A recreated bucket has a new ID, so a key can move to a
 shard with a lower counter. Its version then went backward, and a stale `if_version` could match an unrelated
 record. An independent check found it. The simulator had not, because the history checker allowed versions to

@@ -1,0 +1,74 @@
+# One range of versions and IDs per recovery epoch
+
+## Problem
+
+A recovery skipped constants (2^36, 2^41, 2^44, 2^44 + 2^43), plus terms from the wall clock. Six expected failures showed where that ends:
+
+- [Two recoveries at one clock reading](unknown-recovery-repeats-versions.md) repeated bucket IDs.
+- [A lost recreation](lost-recreation-lowers-versions.md) with a higher floor, or with imports, was above any skip.
+- [The source passed an export's floor](recreation-passes-export-floor.md). After 126 restores, the floor stopped rising without an error.
+- [Each recreation](recreation-exhausts-versions.md) added a whole shard's counter to its name.
+
+Those entries prove that no skip works, because a survivor's state is the same whatever was lost. Their premise is that nothing bounds what the lost nodes may assign, and that nothing outside the cluster counts recoveries. The inventory removes both.
+
+## Decision
+
+**In epoch `e`, every version is below (`e` + 1) × 2^45. An epoch is recorded outside the lost nodes before anything is assigned in it.** A recovery takes the next one.
+
+| Way to a higher version | Bound |
+|---|---|
+| A write | `max(counter, base) + 1`, refused at the end of the range |
+| A floor | The controller refuses it above the middle of its epoch |
+| An import | The shard refuses it above the middle of the epoch of `max(counter, base)`. The base is signed, so that epoch is taken |
+| A recreation | Its base is a version that a shard reported, or the mark for imported locations, which is in epoch 0 |
+
+A recovered group's era is 1,024 + `e`. The shard enters the epoch in its reconciliation, before which it serves nothing. After the controller's recovery every shard reconciles, so a bucket that exists again is above its lost successor.
+The offset of 1,024 tells these eras from those of 0.3.0: taking era 1 of an old recovery for epoch 1 would end the sum below.
+
+## The switch from the sum
+
+At cluster version 6, a version is base + counter + offset, and leaders of both releases alternate. The maximum is lower than the sum, so a shard cannot just change the rule.
+
+| Option | Result |
+|---|---|
+| Keep adding the counter as of the switch | Each recreation still adds it, and the shared counter passes that to every name |
+| Add it only for older buckets | A shard cannot tell them: IDs can lie anywhere, and the creation time is not signed |
+| Every shard reports its highest version first | A shard knows no bases, and a lost shard never reports |
+| **Bound the sum from the catalog** | Needs no shard. Costs two epochs |
+
+The bound is the highest base + 2^45 + 2^43 + 2^42 per era. The controller takes the first epoch above it, and sends that to each shard, which then changes its rule and its counter in one log entry. Until all have confirmed:
+
+- A deletion gets both kinds of report. Its result is at least the start of the epoch, which exceeds every sum.
+- A creation with a base above 0 waits. A shard with the old rule would add its counter to the new base, and fall back at its switch.
+
+**Wrong first design.** A shard took the epoch from the era alone. But `admin recover` computes it from the nodes' copies of the catalog, which can lack a bucket that the controller's survivor has. With a floor of 2^50, that bucket's versions would have gone backward. The controller now
+repeats the computation on its own rows, and the reconciliation carries the result.
+
+## Restores
+
+An export cannot bound its source's future, so the import chooses the floor.
+
+| Default without the source's inventory | Result |
+|---|---|
+| Refuse | Exact. Every existing restore script fails, in the disaster that has destroyed the inventory |
+| The epoch after the export's | Wrong after one recovery of the source, which 0.3.0 covered |
+| **Seven further epochs, and a notice** | 29 successive restores, then a refusal. With `--source-inventory`, 239 |
+
+The export records where it found the inventory, and the import reads that file too if it is still there. It can only raise the floor, since the file may be an old copy.
+
+The target needs its epoch recorded as well. Requiring its inventory would break `import --endpoint`. Any node can be the only survivor, so without an inventory every node must store the epoch first.
+
+A file without a header is written by hand. Its `version_floor` takes an epoch, but a high `version` is refused: one wrong digit would use up most epochs for good.
+
+## Costs
+
+- All buckets of a shard share the jump to a floor or an import. [The first design](versions.md) rejected that because one request could exhaust the counter; now it can use half of one epoch.
+  A deleted bucket therefore counts as having held higher versions, and its successor needs `restore_deleted` for more imports.
+- From epoch 1 on, a version takes 7 bytes in a record.
+- Each recovery of the controller by 0.3.0 costs up to 17 epochs at the upgrade, for its 2^28 bucket IDs.
+- The sum and the offsets of 0.3.0's recoveries remain for cluster version 6, including the shard's age. Dropping that term would let a leader of this release repeat versions that one of 0.3.0 does not.
+
+## What remains
+
+- A floor that cluster version 6 accepted and that no survivor knows. The only safe epoch would be the last.
+- A restore without the source's inventory, after the source has taken more than seven epochs since the export. One import from a third cluster takes eight.
