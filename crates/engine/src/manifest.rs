@@ -1,9 +1,12 @@
-//! The manifest: the one file that says which tables make up the engine. It is replaced atomically.
+//! The manifest: the file that says which tables make up the engine. It is replaced atomically.
 //!
 //! It holds two equal copies, which share no sector, so that either survives damage to the other. A copy is a magic
 //! number, the format version (`u32`), the encoded [`Manifest`], [`TransferState`], [`LocalRows`] and [`KeyBounds`],
 //! padding, a CRC-32 of all that, and four spare bytes.
 //! The second copy's are a CRC-32 of the file, as in every format version.
+//!
+//! A third copy is a file of its own. Tables are removed and flushes reported only once both files are durable, so after a
+//! crash between their replacements either is valid.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -12,7 +15,7 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{codec, declare_stored_types};
-use zonemeta_storage::{BLOCK_BYTES, FileSystem, StorageError, StorageResult};
+use zonemeta_storage::{BLOCK_BYTES, FileSystem, MANIFEST_COPY_NAME, StorageError, StorageResult};
 
 use crate::keys::Bounds;
 use crate::layout::{Layout, Partition, Run, limit_garbage_bytes};
@@ -40,7 +43,7 @@ pub struct Manifest {
     local_rows: Option<Arc<LocalRows>>,
     #[serde(skip)]
     key_bounds: KeyBounds,
-    /// Whether the file that it was read from has only one intact copy.
+    /// Whether one of the stored copies is missing, damaged or different.
     #[serde(skip)]
     pub is_damaged: bool,
 }
@@ -91,6 +94,29 @@ fn verify_contents(contents: &[u8]) -> Option<(u32, &[u8])> {
         .then_some((u32::from_le_bytes(*version), body))
 }
 
+/// Returns the whole file if it is intact, or else an intact half of it. The flag is set for a half.
+fn read_intact_contents(fs: &dyn FileSystem, path: &Path) -> StorageResult<(Vec<u8>, bool)> {
+    let reader = fs.open_direct_reader(path).map_err(|error| match error.kind() {
+        std::io::ErrorKind::NotFound => describe_damage("is missing"),
+        _ => error.into(),
+    })?;
+    let length = reader.get_length()? as usize;
+    let mut error = describe_damage("fails its checksum");
+    for extent in [0..length, 0..length / 2, length / 2..length] {
+        let is_half = extent.len() < length;
+        let mut contents = vec![0; extent.len()];
+        if let Err(read_error) = reader.read_at(extent.start as u64, &mut contents) {
+            error = read_error.into();
+            continue;
+        }
+        contents.truncate(contents.len().saturating_sub(usize::from(is_half) * CHECKSUM_BYTES));
+        if verify_contents(&contents).is_some() {
+            return Ok((contents, is_half));
+        }
+    }
+    Err(error)
+}
+
 /// Decodes a part that an earlier build did not write.
 fn decode_appendix<T: DeserializeOwned + Default>(bytes: &[u8]) -> StorageResult<(T, &[u8])> {
     Ok(if bytes.is_empty() { (T::default(), bytes) } else { codec::decode_prefix(bytes)? })
@@ -125,6 +151,7 @@ impl Manifest {
         contents.reserve_exact(2 * copy_bytes - contents.len());
         contents.resize(copy_bytes - 2 * CHECKSUM_BYTES, 0);
         contents.extend(crc32fast::hash(&contents).to_le_bytes());
+        fs.replace_file_without_directory_sync(&directory.join(MANIFEST_COPY_NAME), &contents)?;
         contents.resize(copy_bytes, 0);
         contents.extend_from_within(..copy_bytes - CHECKSUM_BYTES);
         contents.extend(crc32fast::hash(&contents).to_le_bytes());
@@ -132,22 +159,12 @@ impl Manifest {
     }
 
     pub fn load(fs: &dyn FileSystem, directory: &Path) -> StorageResult<Manifest> {
-        let reader = fs.open_direct_reader(&directory.join(MANIFEST_NAME))?;
-        let length = reader.get_length()? as usize;
-        let mut error = describe_damage("fails its checksum");
-        for extent in [0..length, 0..length / 2, length / 2..length] {
-            let is_damaged = extent.len() < length;
-            let mut contents = vec![0; extent.len()];
-            if let Err(read_error) = reader.read_at(extent.start as u64, &mut contents) {
-                error = read_error.into();
-                continue;
-            }
-            contents.truncate(contents.len().saturating_sub(usize::from(is_damaged) * CHECKSUM_BYTES));
-            if let Some((version, body)) = verify_contents(&contents) {
-                return Ok(Manifest { is_damaged, ..Manifest::decode_body(version, body, directory)? });
-            }
-        }
-        Err(error)
+        let [original, copy] =
+            [MANIFEST_NAME, MANIFEST_COPY_NAME].map(|name| read_intact_contents(fs, &directory.join(name)));
+        let is_intact = matches!((&original, &copy), (Ok((original, false)), Ok((copy, false))) if original.starts_with(copy));
+        let (contents, _) = original.or_else(|error| error.fall_back_to(copy))?;
+        let (version, body) = verify_contents(&contents).expect("the contents are intact");
+        Ok(Manifest { is_damaged: !is_intact, ..Manifest::decode_body(version, body, directory)? })
     }
 
     fn decode_body(version: u32, body: &[u8], directory: &Path) -> StorageResult<Manifest> {

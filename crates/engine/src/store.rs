@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
-use zonemeta_storage::{FileSystem, RowChange, StorageError, StorageResult, WriteBatch};
+use zonemeta_storage::{FileSystem, MANIFEST_COPY_NAME, RowChange, StorageError, StorageResult, WriteBatch};
 
 use crate::EngineOptions;
 use crate::background::Coordinator;
@@ -68,7 +68,7 @@ fn open_manifest(
     names: &[String],
     seed: u64,
 ) -> StorageResult<Manifest> {
-    if !names.iter().any(|name| name == MANIFEST_NAME) {
+    if !names.iter().any(|name| name == MANIFEST_NAME || name == MANIFEST_COPY_NAME) {
         if let Some(name) = names.iter().find(|name| name.starts_with("zonemeta-format-")) {
             return Err(StorageError::UnsupportedFormat(format!("state engine {directory:?} has {name:?}")));
         }

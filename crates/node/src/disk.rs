@@ -14,16 +14,17 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::{DiskHistory, Incarnation};
 use zonemeta_protocol::{
-    CatalogEntry, ClusterId, ClusterMap, DiskId, MIN_WIRE_VERSION, NodeId, SUPPORTED_VERSIONS, codec,
-    declare_stored_types,
+    CatalogEntry, ClusterId, ClusterMap, DiskId, Feature, MIN_WIRE_VERSION, NodeId, SUPPORTED_VERSIONS,
+    codec, declare_stored_types,
 };
-use zonemeta_storage::{DiskSpace, FileSystem, StorageError, StorageResult};
+use zonemeta_storage::{DiskSpace, FileSystem, MANIFEST_COPY_NAME, StorageError, StorageResult};
 
 /// Covers the identity and map files, the log records and the rows.
 const FORMAT_VERSION: u32 = 5;
 /// Later versions have only added kinds of records and rows.
 const MIN_FORMAT_VERSION: u32 = 4;
 pub(crate) const IDENTITY_FILE_NAME: &str = "identity";
+const IDENTITY_COPY_NAME: &str = "identity-copy";
 pub(crate) const MAP_FILE_NAME: &str = "map";
 const CATALOG_FILE_NAME: &str = "catalog";
 pub(crate) const VERSION_FILE_NAME: &str = "cluster-version";
@@ -42,7 +43,7 @@ declare_stored_types!("identity", [Identity]);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct InitialCluster {
     pub map: ClusterMap,
-    /// The disk with which each node consented. Only that disk creates the node's initial voters.
+    /// Each node's disk at that time. Only that disk creates the node's initial voters.
     pub disk_ids: BTreeMap<NodeId, DiskId>,
 }
 
@@ -126,7 +127,7 @@ fn remove_unreadable_file(fs: &dyn FileSystem, path: &Path) -> StorageResult<boo
 }
 
 impl Disk {
-    /// A missing or corrupt identity file is replaced by one with the first of `random_ids`.
+    /// If no usable copy of the identity is intact, the disk gets a new one with the first of `random_ids`.
     pub(crate) fn open(
         fs: Arc<dyn FileSystem>,
         directory: PathBuf,
@@ -138,8 +139,17 @@ impl Disk {
         let [disk_id, spare_disk_id] = random_ids.map(DiskId);
         let identity = Identity { node_id, disk_id, initial_cluster: None, history: DiskHistory::default() };
         let mut disk = Disk { fs, directory, identity, spare_disk_id };
-        disk.read_cluster_version()?;
-        match disk.read_file::<Identity>(IDENTITY_FILE_NAME) {
+        // Only a process that has refreshed both copies stores that version, and 0.3.0 never opens the directory afterwards.
+        let are_copies_current = disk
+            .read_cluster_version()?
+            .is_some_and(|version| Feature::ConfiguredClusterId.is_enabled(version));
+        let stored_identity =
+            disk.read_file::<Identity>(IDENTITY_FILE_NAME).or_else(|error| match are_copies_current {
+                true => (error.fall_back_to(disk.read_file(IDENTITY_COPY_NAME)))
+                    .inspect(|_| tracing::error!("restoring the identity file from its copy")),
+                false => Err(error),
+            });
+        match stored_identity {
             Ok(identity) if identity.node_id != node_id => {
                 let message = format!(
                     "{} belongs to node {}; the configured id is {node_id}",
@@ -155,6 +165,12 @@ impl Disk {
         }
         // A process that crashed may have left its last identity visible but not durable.
         disk.write_identity()?;
+        if !are_copies_current {
+            match disk.fs.remove_file(&disk.get_disk_directory().join("engine").join(MANIFEST_COPY_NAME)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
+        }
         Ok(disk)
     }
 
@@ -167,7 +183,9 @@ impl Disk {
     }
 
     pub(crate) fn write_identity(&self) -> StorageResult<()> {
-        self.write_file(IDENTITY_FILE_NAME, &self.identity)
+        [IDENTITY_FILE_NAME, IDENTITY_COPY_NAME]
+            .iter()
+            .try_for_each(|name| self.write_file(name, &self.identity))
     }
 
     /// Returns the stored map, or that of `initial_cluster` if there is none. The controller supplies what it lacks.
@@ -260,8 +278,9 @@ impl Disk {
         node_id: NodeId,
         random_ids: [u64; 2],
     ) -> StorageResult<()> {
-        if Disk::remove_unreadable_version_file(&*fs, directory)?
-            || remove_unreadable_file(&*fs, &directory.join(IDENTITY_FILE_NAME))?
+        let remove_file = |name| remove_unreadable_file(&*fs, &directory.join(name));
+        if remove_file(VERSION_FILE_NAME)?
+            || (remove_file(IDENTITY_FILE_NAME)? | remove_file(IDENTITY_COPY_NAME)?)
         {
             return Ok(());
         }
@@ -271,10 +290,16 @@ impl Disk {
 
     /// Returns the cluster that the identity or the map in `directory` names, if either is readable. It writes nothing.
     pub fn read_cluster_id(fs: &dyn FileSystem, directory: &Path) -> Option<ClusterId> {
-        let identity = read_file::<Identity>(fs, &directory.join(IDENTITY_FILE_NAME)).ok();
+        let read_identity = |name| read_file::<Identity>(fs, &directory.join(name)).ok();
+        let identity = [IDENTITY_FILE_NAME, IDENTITY_COPY_NAME].into_iter().find_map(read_identity);
         let initial_cluster = identity.and_then(|identity| identity.initial_cluster);
         let read_map = || read_file::<ClusterMap>(fs, &directory.join(MAP_FILE_NAME)).ok();
         initial_cluster.map(|cluster| cluster.map.cluster_id).or_else(|| Some(read_map()?.cluster_id))
+    }
+
+    /// Returns the entries of the catalog in `directory`. It writes nothing.
+    pub fn read_catalog_entries(fs: &dyn FileSystem, directory: &Path) -> StorageResult<Vec<CatalogEntry>> {
+        read_file::<(u64, u64, _)>(fs, &directory.join(CATALOG_FILE_NAME)).map(|(_, _, entries)| entries)
     }
 
     pub fn get_disk_id(&self) -> DiskId {
@@ -387,6 +412,32 @@ mod tests {
             assert!(open_disk(2).is_err_and(|error| error.is_unreadable()));
             Disk::abandon_unreadable(fs.clone(), directory, NodeId(1), [2; 2]).unwrap();
             assert_eq!(open_disk(3).unwrap().get_disk_id(), DiskId(expected_id));
+        }
+    }
+
+    #[test]
+    fn use_copies_only_at_a_version_that_the_previous_release_cannot_open() {
+        let damage_functions: [fn(&MemoryFileSystem, &Path); 3] = [
+            |fs, path| fs.flip_bit(path, 50).unwrap(),
+            |fs, path| fs.remove_file(path).unwrap(),
+            |fs, path| fs.set_unreadable_file(Some(path)),
+        ];
+        for version in [MIN_WIRE_VERSION, WIRE_VERSION] {
+            for damage_file in damage_functions {
+                let (fs, directory) = (Arc::new(MemoryFileSystem::new(0)), Path::new("/data"));
+                let open_disk = |id| Disk::open(fs.clone(), directory.into(), NodeId(1), [id; 2]);
+                let disk = open_disk(1).unwrap();
+                disk.write_cluster_version(version).unwrap();
+                let copy_path = disk.get_disk_directory().join("engine").join(MANIFEST_COPY_NAME);
+                fs.create_directory(copy_path.parent().unwrap())
+                    .and(fs.replace_file(&copy_path, &[]))
+                    .unwrap();
+                open_disk(2).unwrap();
+                assert_eq!(fs.read_file(&copy_path).is_ok(), version == WIRE_VERSION);
+                damage_file(&fs, &directory.join(IDENTITY_FILE_NAME));
+                let is_restored = open_disk(3).is_ok_and(|disk| disk.get_disk_id() == DiskId(1));
+                assert_eq!(is_restored, version == WIRE_VERSION);
+            }
         }
     }
 

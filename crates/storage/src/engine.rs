@@ -56,6 +56,9 @@ pub enum CachedRead {
     WouldBlock,
 }
 
+/// The file with which an engine replaces a damaged manifest. If it is missing, the engine writes it when it opens.
+pub const MANIFEST_COPY_NAME: &str = "manifest-copy";
+
 /// The engine has no log. After a crash it holds a prefix of its writes that includes all flushed ones.
 pub trait Engine: RowReader + RowTransfer {
     /// Applies `batches` in order, atomically. Never waits for the disk.

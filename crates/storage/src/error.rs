@@ -25,6 +25,20 @@ impl StorageError {
         matches!(self, StorageError::Io(error) if error.kind() == std::io::ErrorKind::InvalidData)
     }
 
+    /// Returns the result of reading the copy of a file, if this error shows damage to the file or its loss. If both reads
+    /// fail, it prefers an error that may pass, so that the disk is not abandoned.
+    pub fn fall_back_to<T>(self, copy: StorageResult<T>) -> StorageResult<T> {
+        let is_permanent = |error: &StorageError| match error {
+            StorageError::Io(error) => error.kind() == std::io::ErrorKind::NotFound,
+            error => matches!(error, StorageError::Corruption(_)),
+        };
+        match copy {
+            Ok(value) if is_permanent(&self) || self.is_unreadable() => Ok(value),
+            Err(error) if is_permanent(&self) && !is_permanent(&error) => Err(error),
+            _ => Err(self),
+        }
+    }
+
     pub fn is_out_of_space(&self) -> bool {
         use std::io::ErrorKind::{QuotaExceeded, StorageFull};
         matches!(self, StorageError::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded))

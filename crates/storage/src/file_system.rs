@@ -37,13 +37,18 @@ pub trait FileSystem: Send + Sync {
 
     /// Replaces the contents of `path` atomically and durably.
     fn replace_file(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
+        self.replace_file_without_directory_sync(path, contents)?;
+        self.sync_directory(path.parent().unwrap_or(Path::new(".")))
+    }
+
+    /// Until the directory is synced, a power loss leaves either the old or the new contents.
+    fn replace_file_without_directory_sync(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
         let temporary_path = path.with_extension("tmp");
         let mut file = self.open_file(&temporary_path)?;
         file.set_length(0)?;
         file.write_at(0, contents)?;
         file.sync()?;
-        self.rename_file(&temporary_path, path)?;
-        self.sync_directory(path.parent().unwrap_or(Path::new(".")))
+        self.rename_file(&temporary_path, path)
     }
 }
 

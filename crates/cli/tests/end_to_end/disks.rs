@@ -76,6 +76,8 @@ fn keep_disks_with_damaged_manifests_and_headers_and_report_all_damaged_blocks_a
     restart_nodes(&mut cluster, |cluster, index| {
         let path = find_first_large_table(&cluster.nodes[index].data_dir).unwrap();
         flip_bit(&path.with_file_name("manifest"), |_| 20);
+        fs::remove_file(path.with_file_name(if index == 0 { "manifest-copy" } else { "manifest" })).unwrap();
+        flip_bit(&cluster.nodes[index].data_dir.join("identity"), |_| 0);
         match index {
             0 => (1..=5).for_each(|number| flip_bit(&path, |length| length * number / 7)),
             // A flush's first block holds the replica headers.
@@ -137,7 +139,7 @@ fn abandon_unreadable_disk_only_after_it_has_repaired_two_damaged_voters() {
     };
     restart_nodes(&mut cluster, |cluster, index| {
         if index == 2 {
-            return ["identity", "cluster-version"].into_iter().for_each(make_unreadable);
+            return ["identity", "identity-copy", "cluster-version"].into_iter().for_each(make_unreadable);
         }
         let path = find_first_large_table(&cluster.nodes[index].data_dir).unwrap();
         let length = path.metadata().unwrap().len();
@@ -159,7 +161,7 @@ fn abandon_unreadable_disk_only_after_it_has_repaired_two_damaged_voters() {
     cluster.wait_until_replicated();
 
     cluster.kill_node(2);
-    make_unreadable("identity");
+    ["identity", "identity-copy"].into_iter().for_each(make_unreadable);
     cluster.restart_node(2);
     cluster.wait_until_replicated();
     assert!(has_abandoned_disk(&cluster.read_node_log(2)));
@@ -314,7 +316,9 @@ fn rebuild_an_abandoned_disk_whose_data_leaves_no_space_for_a_copy() {
     let put_key = |index: usize| client.put_object(&bucket, &format!("key-{index}"), content.clone());
     (0..2600).for_each(|index| _ = wait_until(|| put_key(index).check_success()));
     cluster.kill_node(2);
-    flip_bit(&cluster.nodes[2].data_dir.join("identity"), |_| 0);
+    for name in ["identity", "identity-copy"] {
+        flip_bit(&cluster.nodes[2].data_dir.join(name), |_| 0);
+    }
     cluster.restart_node(2);
     wait_until_ready(&cluster);
     wait_until(|| put_key(2600).check_success());

@@ -27,3 +27,5 @@ int fsync(int descriptor) {
     __typeof__(fsync) *sync_file = dlsym(RTLD_NEXT, "fsync");
     return sync_file(descriptor);
 }
+
+int fdatasync(int descriptor) { return fsync(descriptor); }

@@ -30,8 +30,12 @@ fn flush_rows(engine: &TieredEngine, value: u8) -> StorageResult<()> {
 fn create_disk(value: u8) -> (MemoryFileSystem, [PathBuf; 2]) {
     let fs = MemoryFileSystem::default();
     flush_rows(&open_engine(&fs).unwrap(), value).unwrap();
-    let paths = fs.list_files().try_into().unwrap();
-    (fs, paths)
+    let [table_path, manifest_path, _] = fs.list_files().try_into().unwrap();
+    (fs, [table_path, manifest_path])
+}
+
+fn get_copy_path() -> PathBuf {
+    Path::new(DIRECTORY).join(zonemeta_storage::MANIFEST_COPY_NAME)
 }
 
 #[track_caller]
@@ -187,6 +191,7 @@ fn repair_any_flipped_bit_or_lost_sector_of_the_manifest_at_a_start() {
     let (fs, [_, path]) = create_disk(1);
     let expected = fs.read_file(&path).unwrap();
     let assert_repaired = || {
+        fs.remove_file(&get_copy_path()).unwrap();
         assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0);
         assert_eq!(fs.read_file(&path).unwrap(), expected);
     };
@@ -225,8 +230,34 @@ fn restore_local_rows_from_the_manifest_when_every_table_is_lost() {
 }
 
 #[test]
-fn report_damage_to_both_copies_and_the_loss_of_the_manifest() {
+fn restore_either_manifest_file_from_the_other() {
+    let (fs, [_, manifest_path]) = create_disk(1);
+    let outdated_copy = fs.read_file(&get_copy_path()).unwrap();
+    flush_rows(&open_engine(&fs).unwrap(), 1).unwrap();
+    let paths = [manifest_path, get_copy_path()];
+    let read_files = || paths.each_ref().map(|path| fs.read_file(path).unwrap());
+    let expected = read_files();
+    let assert_restored = || {
+        assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0);
+        fs.set_unreadable_file(None);
+        assert_eq!(read_files(), expected);
+    };
+    for path in &paths {
+        fs.remove_file(path).unwrap();
+        assert_restored();
+        fs.damage_file(path, |contents| contents.truncate(100)).unwrap();
+        assert_restored();
+        fs.set_unreadable_file(Some(path));
+        assert_restored();
+    }
+    fs.replace_file(&get_copy_path(), &outdated_copy).unwrap();
+    assert_restored();
+}
+
+#[test]
+fn report_damage_to_all_copies_and_the_loss_of_the_manifest() {
     let (fs, [_, path]) = create_disk(1);
+    fs.flip_bit(&get_copy_path(), 0).unwrap();
     let copy_bytes = fs.read_file(&path).unwrap().len() / 2;
     for bit_index in 0..(copy_bytes - 4) * 8 {
         let [flipped, truncated] = [(); 2].map(|()| fs.copy_image());
@@ -278,10 +309,13 @@ fn finish_scrub_that_cannot_rewrite_unreadable_metadata() {
 #[test]
 fn report_unreadable_manifest_as_read_error_and_not_as_corruption() {
     let (fs, [_, path]) = create_disk(1);
-    fs.set_unreadable_file(Some(&path));
-    assert!(open_engine(&fs).is_err_and(|error| error.is_unreadable()));
-    fs.set_unreadable_file(None);
-    assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0);
+    for (unreadable_path, corrupt_path) in [(&path, &get_copy_path()), (&get_copy_path(), &path)] {
+        fs.damage_file(corrupt_path, Vec::clear).unwrap();
+        fs.set_unreadable_file(Some(unreadable_path));
+        assert!(open_engine(&fs).is_err_and(|error| error.is_unreadable()));
+        fs.set_unreadable_file(None);
+        assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0);
+    }
 }
 
 #[test]
@@ -353,7 +387,7 @@ fn keep_merging_and_admitting_writes_above_a_damaged_run() {
     assert_eq!(engine.list_damaged_spans().len(), 1);
     assert_eq!(engine.get_write_pressure().unwrap(), 0.0);
     assert!(statistics.max_run_count < 20, "{statistics:?}");
-    assert_eq!(fs.list_files().len(), statistics.table_count + 1);
+    assert_eq!(fs.list_files().len(), statistics.table_count + 2);
 }
 
 #[test]
@@ -404,6 +438,7 @@ fn refuse_other_format_versions() {
     };
     fs.damage_file(&manifest_path, set_version).unwrap();
     assert!(matches!(open_engine(&fs), Err(StorageError::UnsupportedFormat(_))));
+    fs.remove_file(&get_copy_path()).unwrap();
     fs.rename_file(&manifest_path, &Path::new(DIRECTORY).join("zonemeta-format-1")).unwrap();
     assert!(matches!(open_engine(&fs), Err(StorageError::UnsupportedFormat(_))));
     assert_eq!(fs.list_files().len(), 2);

@@ -102,7 +102,7 @@ fn match_memory_engine_across_background_work_snapshots_and_restarts() {
             .run_steps(400);
             engine.flush().and_then(|()| finish_background_work(engine)).unwrap();
             assert_eq!(list_rows(&**engine).unwrap(), list_rows(&**model).unwrap());
-            assert_eq!(fs.list_files().len(), engine.collect_statistics().table_count + 1);
+            assert_eq!(fs.list_files().len(), engine.collect_statistics().table_count + 2);
             fs.simulate_power_loss();
         }
     });

@@ -91,7 +91,7 @@ fn drop_a_deleted_range_once_no_snapshot_reads_it() {
     assert!(snapshot.get(&7_u32.to_be_bytes()).unwrap().is_some());
     drop(snapshot);
     finish_background_work(&engine).unwrap();
-    assert_eq!((fs.list_files().len(), engine.collect_statistics().partition_count), (1, 1));
+    assert_eq!((fs.list_files().len(), engine.collect_statistics().partition_count), (2, 1));
 }
 
 #[test]

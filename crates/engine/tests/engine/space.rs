@@ -38,7 +38,7 @@ fn postpone_a_flush_until_there_is_space() {
     fs.set_capacity(measure_used_bytes(&fs) + 8000);
     put_rows(&engine, 0..400, 200);
     assert!(engine.get_write_pressure().unwrap() >= 1.0);
-    assert_eq!((fs.list_files().len(), list_rows(&engine).unwrap().len()), (1, 400));
+    assert_eq!((fs.list_files().len(), list_rows(&engine).unwrap().len()), (2, 400));
     fs.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);
     engine.flush().unwrap();
     assert_eq!(list_rows(&open_engine(&fs).unwrap()).unwrap().len(), 400);

@@ -171,5 +171,5 @@ fn report_a_nearly_full_disk_and_free_a_discarded_staging_without_a_flush() {
     drop(staging);
     receiver.discard_staging(STAGING_ID);
     finish_background_work(&receiver).unwrap();
-    assert_eq!(file_systems[1].list_files().len(), 1, "only the manifest remains");
+    assert_eq!(file_systems[1].list_files().len(), 2, "only the manifest and its copy remain");
 }
