@@ -42,7 +42,7 @@ def test_update_bucket(client):
     client.create_bucket(bucket)
     assert not client.update_bucket(bucket).versioning
     assert client.update_bucket(bucket, versioning=True).versioning
-    with pytest.raises(zonemeta.ZonemetaError, match="not off"):
+    with pytest.raises(zonemeta.Error, match="not off"):
         client.update_bucket(bucket, versioning=False)
 
 

@@ -33,15 +33,15 @@ fn send_page(shard: &mut Shard, catalog_era: u64, page: DescriptorPage) -> Descr
     let request = Reconciliation { position, shard_era, catalog, page, ..Default::default() };
     shard.operations.clear();
     assert_eq!(shard.execute_request(ShardRequest::Reconcile(Box::new(request))), Ok(Reply::Done));
-    match shard.operations.last() {
-        Some(Operation::CallShard { request, .. })
-            if let ShardRequest::Control(ControlRequest::ReportReconciliation { report, .. }) =
-                &**request =>
-        {
-            report.clone()
-        }
-        operation => panic!("operation is {operation:?}; expected a report"),
-    }
+    shard.operations.iter().find_map(find_report).unwrap().clone()
+}
+
+fn find_report(operation: &Operation) -> Option<&DescriptorReport> {
+    let Operation::CallShard { request, .. } = operation else { return None };
+    let ShardRequest::Control(ControlRequest::ReportReconciliation { report, .. }) = &**request else {
+        return None;
+    };
+    Some(report)
 }
 
 fn recover_shard(shard: &mut Shard) {
@@ -57,7 +57,7 @@ fn try_put(shard: &mut Shard) -> Answer {
 fn count_requests_for_catalog(shard: &mut Shard) -> usize {
     shard.operations.clear();
     shard.run_ticks(1);
-    shard.operations.len()
+    shard.operations.iter().filter_map(find_report).count()
 }
 
 #[test]

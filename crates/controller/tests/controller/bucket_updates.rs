@@ -55,7 +55,9 @@ fn pass_no_settings_to_next_bucket_of_name() {
     let recreated = controller.fetch_entry(build_create(NAME, 2));
     assert_eq!(recreated.updates, UpdateState::default());
     controller.change_leader(3);
-    for request in [build_begin(NAME, bucket_id, 0, true), FinishBucketUpdate { name: NAME.into(), bucket_id, settings }] {
+    for request in
+        [build_begin(NAME, bucket_id, 0, true), FinishBucketUpdate { name: NAME.into(), bucket_id, settings }]
+    {
         assert_eq!(controller.fetch_entry(request), recreated);
     }
 }
@@ -126,7 +128,13 @@ fn finish_deletion_that_recovered_catalog_has_decided() {
     let mut controller = Controller::new(3);
     let bucket_id = controller.create_bucket(NAME, 1);
     controller.fetch_entry(BeginDeletion { name: NAME.into(), bucket_id, last_attempt: 0 });
-    controller.fetch_entry(DecideDeletion { name: NAME.into(), bucket_id, attempt: 1, is_empty: true, max_version_counter: VERSION_COUNTER });
+    controller.fetch_entry(DecideDeletion {
+        name: NAME.into(),
+        bucket_id,
+        attempt: 1,
+        is_empty: true,
+        max_version_counter: VERSION_COUNTER,
+    });
     recover_controller(&mut controller, RecoveryEpoch(3));
     let entry = read_entry(&mut controller);
     assert_eq!(entry.current, None);

@@ -1,5 +1,6 @@
 //! Tests of the control state machine.
 
+mod bucket_updates;
 mod catalog;
 mod deferred_moves;
 mod delayed_changes;
