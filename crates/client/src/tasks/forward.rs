@@ -86,7 +86,7 @@ fn convert_result(operation: &mut Operation, result: CallResult) -> Result<Outpu
 fn convert_failure(operation: &Operation, failure: Failure) -> Error {
     match failure.into_error() {
         Error { code: ErrorCode::InvalidArgument, message, .. } => Error::invalid_argument(format!(
-            "cannot send {} through a proxy: {message}",
+            "cannot send {} through a proxy, which may need an upgrade: {message}",
             operation.get_name()
         )),
         error => error,
