@@ -131,6 +131,8 @@ enum AdminCommand {
     Recover(recover::RecoverArguments),
     /// Move the cluster to a later range of versions and IDs. This cannot be undone
     AdvanceEpoch(epochs::AdvanceArguments),
+    /// Write the records of a stopped node's disk as an export that may be outdated
+    Salvage(backup::SalvageArguments),
     /// Let shards serve without the down nodes that they wait for
     Waive(waive::WaiveArguments),
 }
@@ -221,6 +223,7 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         Command::Admin(AdminCommand::AdvanceEpoch(arguments)) => {
             epochs::run_advance(&session.await?, &arguments).await
         }
+        Command::Admin(AdminCommand::Salvage(arguments)) => backup::salvage_objects(&arguments, client.json),
         Command::Admin(AdminCommand::Waive(arguments)) => {
             waive::waive_nodes(&session.await?, &arguments).await
         }

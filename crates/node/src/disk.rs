@@ -140,9 +140,8 @@ impl Disk {
         let identity = Identity { node_id, disk_id, initial_cluster: None, history: DiskHistory::default() };
         let mut disk = Disk { fs, directory, identity, spare_disk_id };
         // Only a process that has refreshed both copies stores that version, and 0.3.0 never opens the directory afterwards.
-        let are_copies_current = disk
-            .read_cluster_version()?
-            .is_some_and(|version| Feature::ConfiguredClusterId.is_enabled(version));
+        let are_copies_current =
+            disk.read_cluster_version()?.is_some_and(|version| Feature::FileCopies.is_enabled(version));
         let stored_identity =
             disk.read_file::<Identity>(IDENTITY_FILE_NAME).or_else(|error| match are_copies_current {
                 true => (error.fall_back_to(disk.read_file(IDENTITY_COPY_NAME)))

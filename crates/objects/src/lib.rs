@@ -68,3 +68,4 @@ pub use machine_state::build_state_without_rows;
 pub use memory::RequestMemory;
 pub use record_row::RecordRow;
 pub use tombstones::is_tombstone_key;
+pub use version_reads::decode_version_row;

@@ -1,10 +1,10 @@
 //! Reads of versions. A write moves a version between two families, so each read needs a snapshot.
 
 use zonemeta_protocol::{
-    EncodedRecord, ListEntry, ObjectContent, ObjectVersion, Position, Record, RecordStamp, ScanRequest,
-    ScanResponse, decode_key, encode_key,
+    BucketId, EncodedRecord, ListEntry, ObjectContent, ObjectVersion, Position, Record, RecordStamp,
+    ScanRequest, ScanResponse, decode_key, encode_key,
 };
-use zonemeta_storage::{RowReader, StorageResult};
+use zonemeta_storage::{RowReader, StorageError, StorageResult};
 
 use crate::record_row::{RecordRow, slice_record};
 use crate::rows::{self, RECORD_FAMILY, VERSION_FAMILY};
@@ -87,6 +87,24 @@ fn read_leading_entries(
 }
 
 fn build_version_entry(key: String, value: &[u8], include_content: bool) -> StorageResult<ListEntry> {
+    decode_version(key, value, include_content).map(|version| ListEntry::Version(Box::new(version)))
+}
+
+/// Decodes a row of [`RECORD_FAMILY`] or [`VERSION_FAMILY`]. Only the former count as the latest version.
+pub fn decode_version_row(row_key: &[u8], value: &[u8]) -> StorageResult<(BucketId, ObjectVersion)> {
+    let position = Position(row_key[1..].to_vec().into());
+    let name = position.split().and_then(|(_, bucket_id, remainder)| {
+        Some((bucket_id, decode_key(remainder.split(|&byte| byte == 0).next()?)?))
+    });
+    let (bucket_id, key) =
+        name.ok_or_else(|| StorageError::Corruption(format!("the row key {row_key:?} is malformed")))?;
+    Ok((
+        bucket_id,
+        ObjectVersion { is_latest: row_key[0] == RECORD_FAMILY, ..decode_version(key, value, true)? },
+    ))
+}
+
+fn decode_version(key: String, value: &[u8], include_content: bool) -> StorageResult<ObjectVersion> {
     let row = RecordRow::decode(value)?;
     let content = if include_content {
         row.packed.decode_content()?
@@ -95,11 +113,11 @@ fn build_version_entry(key: String, value: &[u8], include_content: bool) -> Stor
         ObjectContent { size, checksum, ..ObjectContent::default() }
     };
     let RecordStamp { version, revision, modified_at } = row.packed.stamp;
-    Ok(ListEntry::Version(Box::new(ObjectVersion {
+    Ok(ObjectVersion {
         key,
         is_latest: false,
         is_delete_marker: row.packed.is_delete_marker(),
         has_content: include_content,
         record: Record { version, revision, modified_at, content },
-    })))
+    })
 }

@@ -26,6 +26,8 @@ pub enum Feature {
     BootMarker,
     /// `cluster_id` in the configuration of an added node. Release 0.3.0 refuses the field.
     ConfiguredClusterId,
+    /// A start may use the copies of the identity and the manifest. Release 0.3.0 leaves them outdated.
+    FileCopies,
     /// The conditions and mutations that version 6 lacks, and the fingerprints of relocated bytes in a record's row.
     SafeEdits,
     /// `update_bucket`, and the descriptors in a reconciliation.

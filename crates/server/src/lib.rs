@@ -19,9 +19,11 @@ mod monitoring;
 mod network;
 mod proxy;
 pub mod quoted_id;
+mod salvage;
 mod system;
 mod threads;
 
 pub use config::{NodeConfig, TestingConfig, TlsConfig, split_address, validate_node_count};
 pub use lifecycle::startup::run_node;
 pub use proxy::{ProxyConfig, run_proxy};
+pub use salvage::SalvageSource;

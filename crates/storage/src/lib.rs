@@ -4,6 +4,7 @@ mod direct_reads;
 mod engine;
 mod error;
 mod file_system;
+mod frozen_file_system;
 mod log;
 pub mod memory;
 mod os_file_system;
@@ -16,7 +17,8 @@ pub use direct_reads::*;
 pub use engine::*;
 pub use error::*;
 pub use file_system::*;
-pub use log::{LogOptions, LogPosition, SharedLog};
+pub use frozen_file_system::FrozenFileSystem;
+pub use log::{LogOptions, LogPosition, SharedLog, salvage_log};
 pub use os_file_system::OsFileSystem;
 pub use row_transfer::*;
 pub use scheduler::{

@@ -49,10 +49,10 @@ pub struct ExportArguments {
     no_hold: bool,
 }
 
-struct SourceBucket {
-    name: String,
-    info: BucketInfo,
-    export_floor: u64,
+pub(super) struct SourceBucket {
+    pub name: String,
+    pub info: BucketInfo,
+    pub export_floor: u64,
 }
 
 /// What a file holds already.
@@ -141,6 +141,7 @@ async fn start_export(
     let source = if is_upgraded { Some(Source::fetch(session).await?) } else { None };
     Ok((
         Header {
+            is_possibly_outdated: false,
             format_version,
             started_at,
             buckets,
@@ -165,7 +166,10 @@ fn create_file(path: &Path) -> Result<Option<File>> {
     file.with_context(|| format!("cannot create {path:?}; to continue an export, pass --resume"))
 }
 
-fn build_bucket_line(SourceBucket { name, info, export_floor }: &SourceBucket, has_token: bool) -> Bucket {
+pub(super) fn build_bucket_line(
+    SourceBucket { name, info, export_floor }: &SourceBucket,
+    has_token: bool,
+) -> Bucket {
     Bucket {
         name: name.clone(),
         stripe_count: Some(info.layout.stripe_count),

@@ -29,9 +29,13 @@ pub struct Source {
 }
 
 impl Source {
+    pub fn new(cluster_id: ClusterId) -> Source {
+        Source { cluster_id, inventory: None }
+    }
+
     pub async fn fetch(session: &Session) -> Result<Source> {
         let path = std::path::absolute(&session.inventory_path)?;
-        let mut source = Source { cluster_id: session.fetch_cluster_id().await?, inventory: None };
+        let mut source = Source::new(session.fetch_cluster_id().await?);
         source.inventory = source.find_epoch(&path).and(path.to_str().map(str::to_owned));
         Ok(source)
     }

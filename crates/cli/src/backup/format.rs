@@ -43,6 +43,9 @@ pub struct Header {
     pub hold: Option<HoldRecord>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<super::floors::Source>,
+    /// Set by `admin salvage`: a record may have been replaced or deleted long before `started_at`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_possibly_outdated: bool,
 }
 
 /// The garbage hold that the source had before the first object was read.

@@ -49,6 +49,9 @@ pub struct ImportArguments {
     /// State that every location still holds its bytes, although no garbage hold has kept them
     #[arg(long)]
     assume_bytes_exist: bool,
+    /// Accept a file of `admin salvage`, whose records may have been replaced or deleted
+    #[arg(long)]
+    accept_outdated: bool,
     /// The latest inventory.toml of the exported cluster. New versions then exceed all that it has assigned
     #[arg(long, value_name = "FILE")]
     source_inventory: Option<PathBuf>,
@@ -279,6 +282,10 @@ impl Importer {
     /// Also sees the lines before `--start-line`.
     fn check_hold(&mut self, line: &Line, arguments: &ImportArguments) -> Result<()> {
         match line {
+            Line::Header(header) if header.is_possibly_outdated && !arguments.accept_outdated => {
+                let message = "the file was salvaged, so its records may have been replaced or deleted; pass --accept-outdated";
+                return Err(Error::new(ErrorCode::PreconditionFailed, message).into());
+            }
             Line::Header(header) if !arguments.assume_bytes_exist => {
                 Handle::current().block_on(check_restorability(&self.client, header, self.final_time))?;
                 self.checked_header = Some(header.clone());

@@ -9,6 +9,7 @@ mod progress;
 mod range;
 mod restorability;
 mod retention;
+mod salvage;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use zonemeta_protocol::{Error, ErrorCode, Timestamp};
 pub use export::{ExportArguments, export_objects};
 pub use import::{ImportArguments, import_objects};
 pub use range::format_range;
+pub use salvage::{SalvageArguments, salvage_objects};
 
 /// How long a command may make no progress. It outlasts a failover and a burst of overload.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);

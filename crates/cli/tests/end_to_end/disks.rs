@@ -15,7 +15,7 @@ use crate::http::{HttpClient, get_array};
 use crate::process::{run_command, wait_until};
 
 /// About 20 KB that do not compress.
-fn generate_content() -> Value {
+pub fn generate_content() -> Value {
     let generate_location =
         |_| json!({ "volume_id": 1, "blob_id": format!("{:032x}", rand::random::<u128>()) });
     json!({ "locations": Vec::from_iter((0..1000).map(generate_location)) })
@@ -34,7 +34,7 @@ fn wait_until_ready(cluster: &DevCluster) {
 }
 
 /// Returns a cluster whose nodes flush after every 2 MB.
-fn start_small_nodes() -> DevCluster {
+pub fn start_small_nodes() -> DevCluster {
     let mut cluster = DevCluster::start(3);
     restart_nodes(&mut cluster, |cluster, index| {
         let path = cluster.nodes[index].command.last().unwrap();
@@ -47,7 +47,7 @@ fn start_small_nodes() -> DevCluster {
 }
 
 /// A later one may be unfinished, and then the next start removes it.
-fn find_first_large_table(data_directory: &Path) -> Option<PathBuf> {
+pub fn find_first_large_table(data_directory: &Path) -> Option<PathBuf> {
     let list_paths =
         |path: PathBuf| fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
     list_paths(data_directory.into())
@@ -58,7 +58,7 @@ fn find_first_large_table(data_directory: &Path) -> Option<PathBuf> {
 }
 
 /// `compute_offset` takes the file's length.
-fn flip_bit(path: &Path, compute_offset: impl Fn(usize) -> usize) {
+pub fn flip_bit(path: &Path, compute_offset: impl Fn(usize) -> usize) {
     let contents = fs::read(path).unwrap();
     let (file, offset) =
         (fs::File::options().write(true).open(path).unwrap(), compute_offset(contents.len()));

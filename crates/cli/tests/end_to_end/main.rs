@@ -28,5 +28,6 @@ mod object_model;
 mod process;
 mod proxy;
 mod recovery;
+mod salvage;
 mod tls;
 mod unreadable_disks;

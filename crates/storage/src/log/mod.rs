@@ -2,6 +2,7 @@
 
 mod format;
 mod replay;
+mod salvage;
 mod segments;
 
 use std::io;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::format::BatchEncoder;
+pub use self::salvage::salvage_log;
 use self::segments::{MAX_SPARE_SEGMENT_COUNT, SegmentDirectory};
 use crate::{BLOCK_BYTES, File, FileSystem, StorageResult};
 
