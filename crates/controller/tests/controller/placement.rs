@@ -77,6 +77,10 @@ fn store_reported_failure_domains_and_send_their_changes() {
             result => panic!("result is {result:?}; expected directives"),
         }
     };
+    for node_id in 1..=3 {
+        assert_eq!(send_report(&mut controller, node_id, Some("before-upgrade"), 0), None);
+    }
+    controller.change_cluster(ClusterChange::SetVersion(WIRE_VERSION)).unwrap();
     assert_eq!(send_report(&mut controller, 1, Some("rack 1"), 0), None);
     send_report(&mut controller, 1, Some("rack-1"), 0);
     controller.change_leader(3);
@@ -85,6 +89,28 @@ fn store_reported_failure_domains_and_send_their_changes() {
     assert_eq!(send_report(&mut controller, 1, Some("rack-1"), domains.version), None);
     domains.merge_changes(send_report(&mut controller, 1, None, domains.version).unwrap());
     assert_eq!(domains.find_name(NodeId(1)), None);
+}
+
+#[test]
+fn register_more_than_1000_nodes_only_after_the_upgrade() {
+    let mut controller = Controller::new(3);
+    let build_addition = |ids: std::ops::RangeInclusive<u16>| {
+        ClusterChange::AddNodes(ids.map(|id| build_node(id, "1", &format!("added-{id}:1"))).collect())
+    };
+    assert!(controller.change_cluster(build_addition(4..=1001)).is_err());
+    for node_id in (1..=3).map(NodeId) {
+        let node = Some(NodeReport { max_version: WIRE_VERSION, ..NodeReport::default() });
+        controller
+            .execute_placement(PlacementRequest::Report(LoadReport {
+                node_id,
+                node,
+                ..LoadReport::default()
+            }))
+            .unwrap();
+    }
+    controller.change_cluster(ClusterChange::SetVersion(WIRE_VERSION)).unwrap();
+    controller.change_cluster(build_addition(4..=2000)).unwrap();
+    assert!(controller.change_cluster(build_addition(2001..=2001)).is_err());
 }
 
 /// Lowers the end of `parent` to `start`, and returns the child.

@@ -134,6 +134,39 @@ fn add_standbys_while_a_wiped_voter_is_rebuilt() {
     assert_recovery_without_standbys(&mut cluster);
 }
 
+/// Only the lost partner witnesses the zone's acknowledgements. If the returned voter leads, the standbys' links to the
+/// partner are suspended, so they must not trust that voter's answer.
+#[test]
+fn wait_if_the_voter_and_both_its_standbys_are_restored_and_their_partner_is_lost() {
+    for is_voter_leading in [false, true] {
+        let Zones { mut cluster, others: [partner, outdated], voter, neighbors } = start_zones(|_| ());
+        let zone = [voter, neighbors[0], neighbors[1]];
+        // As arbiters, these confirm the suspensions.
+        [partner, outdated].into_iter().for_each(|node_id| _ = cluster.add_node(node_id));
+        stop_gracefully(&mut cluster, &[voter]);
+        let election_delay = cluster.network.hold_packets(|header| header.kind == Kind::PreVote);
+        if is_voter_leading {
+            cluster[partner].cycle_power();
+            cluster[voter].power_on();
+            cluster.run_for(2 * SECOND);
+            neighbors.into_iter().for_each(|node_id| _ = cluster.network.cut_link(partner, node_id));
+        }
+        cluster
+            .network
+            .hold_packets(move |header| header.has_endpoint(outdated) && header.kind != Kind::Arbitration);
+        cluster.run_for(5 * SECOND);
+        let old_disks = zone.map(|node_id| cluster[node_id].disk.copy_image());
+        cluster.network.remove_rule(election_delay);
+        cluster.put_values(SHARD, 5, 2);
+        assert_eq!(cluster.find_leader(SHARD), Some(if is_voter_leading { voter } else { partner }));
+        cluster[partner].power_off();
+        zone.into_iter().zip(old_disks).for_each(|(node_id, disk)| cluster[node_id].replace_disk(disk));
+        cluster.network.remove_all_rules();
+        cluster.assert_throughout(10 * SECOND, "the shard has no leader", |c| c.find_leader(SHARD).is_none());
+        assert_recovery_without_standbys(&mut cluster);
+    }
+}
+
 #[test]
 fn give_up_no_standbys_for_a_split() {
     let Zones { mut cluster, neighbors, .. } = start_with_failed_voter(|_| ());
