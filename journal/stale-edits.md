@@ -1,0 +1,64 @@
+# A tag edit that undoes a relocation
+
+## Problem
+
+A model that played an adopter of 0.3.0 found two races on a running cluster:
+
+1. A front end reads a record. Repair relocates it from volume 4 to 9. The front end puts new tags with `if_version`, which holds,
+   because a relocation keeps the version. The record points to the dead volume, and the good copy is garbage.
+2. A purge lists a trashed version. The user restores it by deleting the marker. The purge deletes the version for good.
+
+`if_latest_version` ends the second. `if_revision` and `update_metadata` end the first only for programs that are rewritten.
+
+## Options for unchanged programs
+
+These were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| A relocation assigns a new version | Versions name history rows, and applications store them. An unconditional put would still undo the relocation |
+| `if_version` fails once the revision differs | A fresh get returns the same version, so the edit could never succeed |
+| A put reads the key's garbage rows and tombstones | A range read, and both are gone after collection or a discarded stripe |
+| A put with the same checksum keeps the current locations | It silently drops a deliberate upload, and misses an append |
+| A separate row for each key | It would outlive deletes, but every put of a new key would need a second read, and the row a purge |
+| **Fingerprints in the record's row** | Chosen. A put reads that row anyway |
+
+## Design
+
+The fingerprints lie between the packed record and the trailer, whose new digest variant has their length. A get returns only the
+packed record, so a client of 0.3.0 never sees them. A key without relocations has the same rows as before, and its puts make two
+tests for an empty slice. The refusal is the existing `PreconditionFailed`, which such a client can decode. The price is a
+message that names both possible causes.
+
+A fingerprint is the location with a 48-bit hash for its blob ID, so the extent arithmetic of garbage applies, and a relocation of half an
+extent refuses only that half. 10,000 fingerprints of whole blobs take under 101,000 bytes.
+
+**Safety.** A put fails if its bytes, less those of the current record, overlap a fingerprint. The subtraction lets a fresh get and put
+succeed, also after a relocation back to an earlier location. A hash collision only refuses.
+
+**The bound.** Dropping the oldest fingerprints would admit a stale put. Refusing everything at the bound would block plain overwrites of a
+large video after its second relocation. So more than 10,000 fingerprints become their set of volumes, which a relocation usually
+evacuates, and more than 10,000 volumes become "any". `if_revision` passes these two, because its caller has read the current record.
+
+**Overwrites.** My first design dropped the fingerprints when a put keeps no byte. Then get, relocation, another user's overwrite and an
+unconditional stale put restore the dead volume. Keeping all would attach 100 KB to a small successor forever. It inherits the newest 256.
+
+**Old versions.** Restoring a version by get and put races with its relocation in the same way, but the put reads only the current
+record. The relocation of an old version therefore also rewrites the current row, with the same revision.
+
+## What is not covered
+
+- A put after a delete of the current record, since no row is left to read. Behind a marker it would take a range read for every new key
+  of a versioned bucket. An edit with `if_version` fails there anyway.
+- Relocations before cluster version 7, and those in the source of an import that the target never saw.
+- One refusal is more than necessary. If two versions share a location and one is relocated, a put that copies the other fails until that is
+  relocated too, unless it is the current one. The shard cannot tell it from a stale edit. The model test of imports makes such puts, and now expects that.
+
+## Evidence
+
+- The 0.3.0 command line, against a new cluster, read a relocated record, was refused the stale put, and made the fresh one.
+- With the comparison disabled (`undo-relocation.patch`), the simulator first fails at seed 6.
+- In 3 of the first 200 seeds, the shard let `if_revision` match a delete marker and the reference model did not. The shard now follows
+  the model, and `relocate_object`.
+- I had not expected `update_metadata` to touch imports. They accepted a later revision only with equal metadata, so after one update in the source
+  they would have skipped each later relocation, and kept locations that the source collects.
