@@ -25,9 +25,17 @@ had standbys 10 s later and three stayed unwritable after the kill; now all 44 h
 **A cut link.** Before the fix, the tester once saw shards without a leader for 21 s when the link between the other two voters was cut as well. In 20 such cuts
 after it, at 60% loss, no shard was unwritable. In 15 of them, a call through one of the link's two ends [failed after 5 s](lossy-voter-prevents-relay.md).
 
-**Remaining.** A change of leader restarts a lossy voter's downtime, which `known_issue_restart_downtime_of_lossy_voter_under_new_leader` shows.
-In a model-run review on nine loaded nodes, some shards had no standbys after 31 s, and a cut between their other two voters stopped them for its 20 s in three of four trials. That restart is the likely cause, but was not confirmed.
-At 25% loss in one zone, standbys were added and removed three times in 45 s, without a failed put.
-`status` shows the zone's nodes as live, and their `/health` is 200. A shard that has had no large append has a current voter there, and no standbys.
+**A new leader** restarted a lossy voter's downtime. In a model-run review on nine loaded nodes, some shards had no standbys after 31 s, probably for that reason.
+A voter that is lossy and behind from a leader's first tick now gets 2 s, like one that it has never heard. That also covers a split's child, so the copy of the parent's timers is gone.
 
-**Tests.** `survive_second_failure_while_lossy_voter_receives_no_entries` and `continue_downtime_of_lossy_voter_in_child_of_split`.
+**Idle shards.** Their voter is never behind. After 45 s at 55% loss in one zone, an independent model-run test found standbys for 13 and 17 of 96 shards, and one more failure stopped 30 and 19.
+Liveness now measures each link's loss over 128 heartbeats, and a voter is down from 40 lost ones until fewer than 30. All 96 shards then had standbys, and were writable within 4.6 s of the failure.
+
+The existing count of gaps could not serve: it is 10 of 64 at 20% loss and 15 at 40%, with a standard deviation of about 2. Heartbeats cannot gain a field beside 0.3.0, so
+outbound loss is estimated from consecutive heartbeats that repeat an echo. Jitter repeats echoes too, so either direction also needs four gaps.
+
+**Remaining.** At 25% loss in one zone, standbys were added and removed three times in 45 s, without a failed put.
+`status` shows the zone's nodes as live, and their `/health` is 200. A shard that has had no large append has a current voter behind a link that drops only those, and no standbys.
+
+**Tests.** `survive_second_failure_while_lossy_voter_receives_no_entries`, `continue_downtime_of_lossy_voter_in_child_of_split`, `continue_downtime_of_lossy_voter_under_new_leader` and
+`add_standbys_to_idle_shard_while_a_voter_loses_many_heartbeats`.

@@ -50,7 +50,8 @@ coincided with the rule, because there the other member of a quorum is the leade
 ## Left open
 
 - Standbys held their entries in memory, and each checkpoint restated them. That was [fixed later](standby-checkpoint-stalls-log.md).
-- A shard with standbys does not split. A split that commits on one voter would leave the child's rows in one zone.
+- A split that commits on one voter would leave the child's rows in one zone. The standbys now [leave for a split](splits-during-outage.md).
+- A zone's loss took a voter and a standby of each shard whose third node was down. Those now have [standbys in that node's zone](same-zone-standbys.md).
 
 ## Runs
 

@@ -1,0 +1,73 @@
+# Surviving a zone's loss while a node is down
+
+## Problem
+
+Found by an independent model-run test of 0.3.0. One of nine nodes failed, and another zone failed 32 s later. All 48 shards of that node stayed
+without a leader, although each had standbys. Those were in the zones of the two live voters, so the loss took a voter and a standby. With 600 nodes, the
+tester estimated that 4 to 5% of zone losses find a node down, and half of those during a slow rolling restart.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Remove the absent voter from the quorum | Two voters in two zones survive the loss of neither |
+| Rebuild at once | Copies a node's data at every reboot, and the copy takes minutes |
+| One log-only member that takes the whole vote | Needs only two nodes per zone, but a new quorum rule and a new rollback check. Not built |
+| Both standbys in the absent voter's zone | No new entry, message or quorum rule. Shipped |
+
+## Safety argument
+
+A and C have whole votes. B shares its vote with the standbys b1 and b2, all in zone b. The rule is unchanged: A and C, or one of them with two of B, b1 and b2.
+Quorums intersect within and between the phases as before, because that never depended on where a member runs. These arguments did depend on it:
+
+| Property | Why it still holds |
+|---|---|
+| Every commit spans two zones | Zone b holds one vote of three |
+| Any two zones hold a quorum | Now also without B |
+| Any two zones can reconstruct the log | An entry that C lacks is on two of B, b1 and b2. A standby releases or skips only what two voters have, and voters are in different zones |
+| Zone b is wiped | Every entry and every vote is also on A or C |
+| Zone b is restored | A standby's check needs A and C. It may replace A's answer by a suspension only if B is accounted for, and B's answer [counts only after B's own check](zone-rollback-confirms-suspension.md) |
+| B is rebuilt on the node of b1 | That node casts the shared vote alone, like an ordinary voter. A standby never uses a suspension beside a voter on its own node, so it waits for A and C |
+
+The restore is why this needs cluster version 7. By reading, a 0.3.0 node decodes such a membership and counts it correctly, but trusts the answer of a restored B.
+`wait_if_the_voter_and_both_its_standbys_are_restored_and_their_partner_is_lost` elected a second leader in a used term before that rule.
+Its first two versions passed without the rule: B must lead while both standbys' links to A are suspended, and arbiters outside zone b must confirm that.
+
+## When and where
+
+A voter is *absent* from its node's failure or the announcement of its stop, until it is current and bound to the leader. That includes its rollback check and the rebuild
+of a wiped disk. Standbys in its zone are due after 1.9 s, which a process restart can beat, and at once for a stop. Those in the other zones are still due after 15 s of downtime.
+
+The search has no state but the time at which each candidate became a peer. A stopping node runs the same search, and waits only while it can succeed. That needs
+no new message, and a zone that stops as a whole waits for nothing. Only the leader knows of a refusal by a drained node, so the wait also ends after 6 s.
+
+A lossy voter gets no standbys in its zone. If that zone drops large packets, an idle node there looks healthy until the shard needs it.
+
+Both standbys still leave to replace one, which leaves the shard unprotected for six entries. A replacement that no failure forces therefore
+needs suitable nodes beforehand, and two reliable voters.
+
+## What went wrong
+
+| Found by | Fault | Fix |
+|---|---|---|
+| A scenario | The standbys left before the returning voter had finished its check. For one heartbeat, a new process is live while the leader still has the old one's binding | The binding's support must be recent |
+| Four existing scenarios | A zone with one candidate gained a useless peer | A search needs enough candidates |
+| Churn seed 947 | A move's target was promoted after its node had finished waiting for standbys | No promotion on a stopping node |
+| `keep_serving_when_machines_run_out_of_packets` | At a zone's return, every shard searched that zone just before its voter was current. The new peers lowered the success ratio from over 99.9% to 99.6% | A zone counts as lost until a peer there has been healthy for 1.9 s, or 5 s if the shard has standbys |
+
+## Cost
+
+- If B has been down for over 15 s when its own zone fails, 0.3.0 had standbys in the surviving zones already. They now arrive within 2 s.
+- A graceful stop took 1.1 to 1.2 s, including 0.2 s of redirects.
+- A shard does not split while it has such standbys, so not while a drained node stays down.
+- With three nodes per zone, a second absent node in that zone leaves no two candidates.
+
+## Runs
+
+On four cores of a busy machine, one run each.
+
+| Run | Result |
+|---|---|
+| The tester's script | 0 of 144 shards unwritable, and all writable within 0.6 s |
+| Twelve idle processes, eight zone losses: directly after a graceful stop, 5 s after a crash, and each of these 0.2 to 1.4 s into the restart | All 192 shards writable within 0.4 to 0.9 s |
+| `zonemeta-simulator --churn`, 1,000 seeds with three zone losses each | Seed 947 failed. After its fix, seeds 900 to 1,899 passed |
