@@ -102,21 +102,20 @@ fn export_a_bucket_again_that_was_recreated_before_the_resumption() {
 
 #[test]
 fn restore_a_bucket_with_the_highest_version_floor() {
-    let cluster = DevCluster::start(3);
+    let (cluster, target_cluster) = (DevCluster::start(3), DevCluster::start(3));
     run_line(&cluster, &format!("admin advance-epoch --version-floor {}", 1_u64 << 52)).expect_success();
-    let [source, target] = [(); 2].map(|()| crate::http::generate_bucket_name());
+    let source = crate::http::generate_bucket_name();
     let create_source =
         |floor: u64| run_line(&cluster, &format!("bucket create {source} --version-floor {floor}"));
     create_source((1 << 52) + 1).expect_failure(2, "version_floor");
     create_source(1 << 52).expect_success();
-    let put_key = |bucket, key| cluster.connect_http(0).put_object(bucket, key, json!({})).expect_version();
-    put_key(&source, "exported");
+    let put_key = |cluster: &DevCluster, key| {
+        cluster.connect_http(0).put_object(&source, key, json!({})).expect_version()
+    };
+    put_key(&cluster, "exported");
     let exported = run_line(&cluster, &format!("export - --bucket {source}")).expect_success();
-    assert_eq!(
-        import_text(&cluster, exported.replace(&source, &target), "").expect_json()["imported_count"],
-        1
-    );
-    assert!(put_key(&target, "later") > put_key(&source, "later"));
+    assert_eq!(import_text(&target_cluster, exported, "").expect_json()["imported_count"], 1);
+    assert!(put_key(&target_cluster, "later") > put_key(&cluster, "later"));
 }
 
 #[test]
