@@ -40,3 +40,5 @@ do not resolve. `cluster_id` ends the refusal. `known_issue_refuse_new_client_wh
 **Tests.** `use_no_other_cluster_from_client_or_command_whose_own_is_down`, `use_only_cluster_of_most_endpoints_from_client_even_if_one_of_them_answers`.
 
 That fix [shut out the proxies of 0.2.0](client-refuses-old-proxies.md) at first, and [lists of two or of translated addresses](client-refuses-only-reachable-endpoint.md).
+
+Release 0.4.0 [replaces these limits](cluster-identity.md) and their `known_issue_` tests.

@@ -48,3 +48,5 @@ What remains is an offline tool that exports such rows as possibly outdated, for
 
 **Tests.** `keep_unreadable_disk_beside_two_damaged_voters`, `abandon_unreadable_disk_once_a_damaged_voter_is_repaired`, and on real processes
 `abandon_unreadable_disk_only_after_it_has_repaired_two_damaged_voters`.
+
+Release 0.4.0 [replaces these limits](last-intact-rows.md) and their `known_issue_` tests.

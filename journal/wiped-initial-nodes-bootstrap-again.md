@@ -29,3 +29,5 @@ These inputs were not built:
 **Cost.** A new cluster starts half a second later.
 
 **Test.** `start_no_second_cluster_after_all_initial_nodes_are_wiped`.
+
+Release 0.4.0 [replaces these limits](cluster-identity.md) and their `known_issue_` tests.
