@@ -121,6 +121,8 @@ impl ControlMachine {
             return Ok(());
         }
         if catalog_era != Some(self.catalog.era) {
+            // The request must carry an epoch that is at least that of the shard's recovery.
+            self.follow_epoch(context);
             self.send_catalog(context, descriptor);
             return Ok(());
         }
