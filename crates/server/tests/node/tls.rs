@@ -15,9 +15,17 @@ fn assert_unauthenticated(result: Result<NativeConnection, TransportError>) {
     assert!(matches!(error, Some(TransportError::Unauthenticated(_))), "{error:?}");
 }
 
+/// Returns a running cluster, and credentials with its ID under another CA.
+async fn start_with_second_authority() -> (TestCluster, TestCluster) {
+    let (cluster, mut other) = (TestCluster::start(true).await, TestCluster::generate(true));
+    other.directory = tempfile::tempdir().unwrap();
+    zonemeta_provisioning::replace_authority(cluster.directory.path(), other.directory.path()).unwrap();
+    (cluster, other)
+}
+
 #[tokio::test]
 async fn refuse_plaintext_and_a_foreign_authority_on_both_interfaces() {
-    let (mut cluster, foreign) = (TestCluster::start(true).await, TestCluster::generate(true));
+    let (mut cluster, foreign) = start_with_second_authority().await;
     // These credentials trust the cluster, so it is the node that refuses.
     let foreign_files = TlsFiles {
         ca: cluster.directory.path().join("ca/ca.pem"),
@@ -87,9 +95,7 @@ fn copy_credentials(source: &Path, destination: &Path) {
 
 #[tokio::test]
 async fn reload_the_authority_and_certificates_in_nodes_and_clients() {
-    let (mut cluster, mut successor) = (TestCluster::start(true).await, TestCluster::generate(true));
-    successor.directory = tempfile::tempdir().unwrap();
-    zonemeta_provisioning::replace_authority(cluster.directory.path(), successor.directory.path()).unwrap();
+    let (mut cluster, successor) = start_with_second_authority().await;
     let (root, successor_root) = (cluster.directory.path().to_owned(), successor.directory.path());
     copy_directory(&root.join("read-only"), &root.join("superseded"));
     let mut established = cluster.connect_as(0, "read-only").await;
