@@ -5,9 +5,11 @@ import contextlib
 import json
 import os
 import select
+import shutil
 import signal
 import ssl
 import subprocess
+import tempfile
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
@@ -30,6 +32,7 @@ class Node:
     address: str
     http_address: str
     data_directory: Path
+    runtime_directory: Path
     command: list[str]
     pidfd: int
     # Set once this program has restarted the node. Before that, dev.log has its exit status.
@@ -43,6 +46,12 @@ class Node:
         poller = select.poll()
         poller.register(self.pidfd, select.POLLIN)
         return bool(poller.poll(timeout_ms))
+
+    def erase_boot_marker(self) -> None:
+        """Turns the end of the process into a power loss of its host."""
+        self.has_exited(30_000)
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(self.runtime_directory)
 
     async def is_ready(self) -> bool:
         return await is_node_ready(self.http_address)
@@ -68,12 +77,14 @@ class Cluster:
         self.command = [str(binary), "dev", "--nodes", str(node_count)]
         self.command += ["--base-port", str(base_port), "--data-dir", str(directory / "cluster")]
         self.next_port = base_port + 4 * node_count
+        self.runtime_directory = tempfile.TemporaryDirectory(prefix="promise-check-", dir="/dev/shm")
         self.nodes: list[Node] = []
         self.processes: list[subprocess.Popen[bytes]] = []
 
     def spawn_process(self, command: list[str], log_name: str, group_id: int | None = None) -> subprocess.Popen[bytes]:
+        environment = os.environ | {"RUNTIME_DIRECTORY": self.runtime_directory.name}
         with (self.directory / log_name).open("ab") as log_file:
-            process = subprocess.Popen(command, stdout=log_file, stderr=log_file, group=group_id)
+            process = subprocess.Popen(command, stdout=log_file, stderr=log_file, group=group_id, env=environment)
         self.processes.append(process)
         return process
 
@@ -96,6 +107,7 @@ class Cluster:
                 address=entry["address"],
                 http_address=entry["http_address"],
                 data_directory=Path(entry["data_dir"]),
+                runtime_directory=Path(entry["runtime_dir"]),
                 command=entry["command"],
                 pidfd=os.pidfd_open(entry["pid"]),
             )
@@ -163,12 +175,11 @@ class Cluster:
         added = json.loads(await self.run_admin_command("add-node", *options))
         node_id, config_path = added["nodes"][0]["id"], Path(added["node_configs"][0])
         command = [str(self.binary), "node", "--config", str(config_path)]
-        config_path.write_text(f"worker_count = 2\n{config_path.read_text()}")
+        directories = (config_path.parent / "data", Path(self.runtime_directory.name) / f"node-{node_id}")
+        config_path.write_text(f'worker_count = 2\nruntime_dir = "{directories[1]}"\n{config_path.read_text()}')
         process = self.spawn_process(command, f"node-{node_id}.log", get_group_id(node_id))
         pidfd = os.pidfd_open(process.pid)
-        self.nodes.append(
-            Node(node_id, zone, address, http_address, config_path.parent / "data", command, pidfd, process)
-        )
+        self.nodes.append(Node(node_id, zone, address, http_address, *directories, command, pidfd, process))
         return self.nodes[-1]
 
     def remove_node(self, node: Node) -> None:

@@ -94,6 +94,12 @@ class FaultInjector:
             self.outages.append(Outage(node.id, time.monotonic(), math.inf))
             node.send_signal(signal_number)
 
+    def power_off_nodes(self, nodes: list[Node]) -> None:
+        """Like SIGKILL, but the nodes lose their boot markers too."""
+        self.stop_nodes(nodes, signal.SIGKILL)
+        for node in nodes:
+            node.erase_boot_marker()
+
     def revive_nodes(self, nodes: list[Node], signal_number: signal.Signals) -> None:
         """Reverts `stop_nodes` with the same arguments."""
         self.record_step(f"revert {signal_number.name}", nodes)
@@ -252,6 +258,8 @@ class FaultInjector:
 
     def restart_with_damage(self, node: Node, apply_damage: Callable[[], object]) -> None:
         node.has_exited(30_000)
+        if self.random.random() < 0.5:
+            node.erase_boot_marker()
         self.events[-1]["damage"] = [node.id, apply_damage()]
         self.revive_nodes([node], signal.SIGKILL)
 

@@ -13,12 +13,14 @@ from history import Json, Violation
 from shard_probes import Target
 from workload import build_put
 
-# From this time into an outage, no restart of a survivor makes a shard wait.
+# From this time into an outage, no reboot of one survivor makes a shard wait.
 SURVIVOR_RESTART_DELAY_S = 5
 # A node that has been down for this long can return after the failure of another zone.
 LATER_FAILURE_DELAY_S = 3
 # A split or a move that precedes a stop by this long makes no shard wait.
 RECONFIGURATION_DELAY_S = 1
+# The boot marker covers a replica that has been current for this long.
+BOOT_MARKER_DELAY_S = 1
 SECOND_ZONE_DELAY_S = 5
 
 
@@ -40,19 +42,22 @@ class RestartFaultInjector(FaultInjector):
         """Restarts only two zones at first, and waives the third: they must hold every acknowledged write."""
         late_zone, *early_zones = self.shuffle_zones()
         early_nodes = early_zones[0] + early_zones[1]
-        self.stop_nodes(self.cluster.nodes, signal.SIGKILL)
+        self.power_off_nodes(self.cluster.nodes)
         await asyncio.sleep(0.5)
         self.revive_nodes(early_nodes, signal.SIGKILL)
         await self.measure_write_availability(late_zone, early_nodes)
-        arguments = ("waive", *(str(node.id) for node in late_zone))
-        exit_status, output = await self.cluster.run_command("admin", *arguments)
+        exit_status, output = await self.cluster.run_command("admin", "waive", *(str(node.id) for node in late_zone))
         if not exit_status or "--accept-data-loss" not in output:
             message = f"admin waive without --accept-data-loss exited with {exit_status}: {output}"
             self.violations.append(Violation("contract", message))
-        self.record_step("waive", late_zone)
-        await self.cluster.run_admin_command(*arguments, "--accept-data-loss")
-        await self.measure_write_availability(late_zone)
+        await self.waive_zone(late_zone)
         self.revive_nodes(late_zone, signal.SIGKILL)
+
+    async def waive_zone(self, zone: list[Node]) -> None:
+        """Requires every shard to accept writes afterwards."""
+        self.record_step("waive", zone)
+        await self.cluster.run_admin_command("waive", *(str(node.id) for node in zone), "--accept-data-loss")
+        await self.measure_write_availability(zone)
 
     async def write_voter_probes(self, node: Node, status_shards: list[Json]) -> list[Target]:
         """Writes the probe key of each shard that has a voter on `node`, and returns the acknowledged ones."""
@@ -101,7 +106,8 @@ class RestartFaultInjector(FaultInjector):
         return call.response
 
     async def restart_survivors(self, signal_number: signal.Signals) -> None:
-        """Stops a zone with `signal_number`. Then kills and restarts one surviving zone, and then both."""
+        """Stops a zone with `signal_number`. Then reboots one survivor, restarts the processes of one surviving zone
+        and of both, and reboots all survivors. Only the last may need a waiver."""
         lost_zone, *surviving_zones = self.shuffle_zones()
         survivors = surviving_zones[0] + surviving_zones[1]
         status = await self.fetch_status_before_stop()
@@ -110,10 +116,19 @@ class RestartFaultInjector(FaultInjector):
         if signal_number == signal.SIGKILL:
             await asyncio.sleep(SURVIVOR_RESTART_DELAY_S - RECONFIGURATION_DELAY_S)
             status = await self.fetch_status_before_stop()
+        nodes = [self.random.choice(surviving_zones[0])]
+        self.power_off_nodes(nodes)
+        self.revive_nodes(nodes, signal.SIGKILL)
+        await self.measure_write_availability(lost_zone, nodes, status)
+        await asyncio.sleep(BOOT_MARKER_DELAY_S)
         for nodes in (surviving_zones[0], survivors):
             self.stop_nodes(nodes, signal.SIGKILL)
             self.revive_nodes(nodes, signal.SIGKILL)
             await self.measure_write_availability(lost_zone, nodes, status)
+        self.power_off_nodes(survivors)
+        self.revive_nodes(survivors, signal.SIGKILL)
+        await self.measure_write_availability(lost_zone, survivors)
+        await self.waive_zone(lost_zone)
         self.revive_nodes(lost_zone, signal_number)
 
     async def return_node_during_outage(self) -> None:
@@ -121,7 +136,7 @@ class RestartFaultInjector(FaultInjector):
         node_zone, lost_zone, _ = self.shuffle_zones()
         nodes = [self.random.choice(node_zone)]
         status = await self.fetch_status_before_stop()
-        self.stop_nodes(nodes, signal.SIGKILL)
+        self.power_off_nodes(nodes)
         await asyncio.sleep(LATER_FAILURE_DELAY_S)
         self.stop_nodes(lost_zone, signal.SIGKILL)
         self.revive_nodes(nodes, signal.SIGKILL)

@@ -44,11 +44,12 @@ pub fn open_node(
     settings: &NodeSettings,
     fs: Arc<dyn FileSystem>,
     open_engine: OpenEngine,
+    marker: BootMarker,
     seed: u64,
 ) -> StorageResult<Opened> {
     zonemeta_placement::validate_nodes(&settings.initial_nodes)
         .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.message))?;
-    let (mut rng, marker) = (SmallRng::seed_from_u64(seed), Arc::new(BootMarker::default()));
+    let (mut rng, marker) = (SmallRng::seed_from_u64(seed), Arc::new(marker));
     loop {
         let disk = Disk::open(fs.clone(), settings.data_directory.clone(), settings.node_id, rng.random())?;
         let Some(initial_cluster) = disk.identity.initial_cluster.clone() else {

@@ -22,6 +22,8 @@ pub struct NodeConfig {
     #[serde(default, with = "crate::quoted_id")]
     pub cluster_id: Option<ClusterId>,
     pub data_directory: PathBuf,
+    /// The node's own directory on a tmpfs, for its boot marker.
+    pub runtime_dir: Option<PathBuf>,
     /// Where the native protocol (TCP) and heartbeats (UDP) bind. Defaults to this node's address in `nodes`.
     pub listen_address: Option<String>,
     pub http_address: String,
@@ -79,6 +81,7 @@ impl NodeConfig {
             id,
             cluster_id: None,
             data_directory,
+            runtime_dir: None,
             listen_address: None,
             http_address,
             failure_domain: None,
@@ -155,7 +158,7 @@ impl NodeConfig {
             .tls
             .iter_mut()
             .flat_map(|tls| [&mut tls.ca, &mut tls.certificate, &mut tls.key, &mut tls.heartbeat_key]);
-        for path in tls_paths.chain([&mut self.data_directory]) {
+        for path in tls_paths.chain([&mut self.data_directory]).chain(&mut self.runtime_dir) {
             *path = directory.join(&path);
         }
     }

@@ -11,7 +11,7 @@ use zonemeta_protocol::{CatalogEntry, ClusterId};
 use zonemeta_storage::memory::MemoryFileSystem;
 use zonemeta_storage::{FileSystem, FrozenFileSystem, OsFileSystem, StorageError, StorageResult};
 
-use crate::system::resources::lock_data_directory;
+use crate::system::resources::lock_directory;
 
 pub struct SalvageSource {
     pub salvage: Salvage,
@@ -30,7 +30,7 @@ impl SalvageSource {
         if path.is_dir() {
             let disk_directory = find_disk_directory(&path)?;
             data_directory = disk_directory.join("..");
-            lock = Some(lock_data_directory(&data_directory).context("stop the node first")?);
+            lock = Some(lock_directory("data_directory", &data_directory).context("stop the node first")?);
             salvage = open_disk_directory(&disk_directory, includes_unconfirmed, &mut problems)?;
         } else {
             ensure!(

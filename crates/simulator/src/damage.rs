@@ -1,4 +1,4 @@
-//! Faults that destroy synced data. One disk is damaged at a time, or lost with its node, until every shard has
+//! Faults that destroy synced data. One fault damages disks at a time, all in one zone, until every shard has
 //! three current voters again. Neither the moment nor the other faults are restricted.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +14,7 @@ use crate::process::StopKind;
 use crate::scenario::{ZONE_COUNT, get_zone};
 use crate::time::{MILLISECOND, Nanos, SECOND};
 use crate::world::{CheckResult, World, get_node_id, get_node_index};
+use crate::zone_rollback::ZoneRollback;
 
 struct DamagedDisk {
     node: usize,
@@ -27,7 +28,8 @@ struct DamagedDisk {
 
 #[derive(Default)]
 pub struct Damage {
-    current: Option<DamagedDisk>,
+    current: Vec<DamagedDisk>,
+    pub zone_rollback: Option<ZoneRollback>,
     /// Per node: the disk of its latest start as a member.
     disk_ids: BTreeMap<usize, DiskId>,
     /// Per node: an earlier image of its current disk.
@@ -39,11 +41,11 @@ pub struct Damage {
 
 impl Damage {
     pub fn is_damaged(&self, node: usize) -> bool {
-        self.current.as_ref().is_some_and(|damaged| damaged.node == node)
+        self.current.iter().any(|damaged| damaged.node == node)
     }
 
     pub fn is_repaired(&self) -> bool {
-        self.current.is_none()
+        self.current.is_empty()
     }
 
     pub fn record_switch_off(&mut self, node: usize) {
@@ -65,7 +67,7 @@ impl World {
         if self.damage.disk_ids.insert(node, disk_id).is_none_or(|previous_id| previous_id == disk_id) {
             return Ok(());
         }
-        let Some(damaged) = self.damage.current.as_mut().filter(|damaged| damaged.node == node) else {
+        let Some(damaged) = self.damage.current.iter_mut().find(|damaged| damaged.node == node) else {
             return Err(format!("node {} discarded an undamaged disk at startup", get_node_id(node)));
         };
         damaged.must_be_abandoned = false;
@@ -80,7 +82,17 @@ impl World {
         leases: &[&(NodeId, ReplicaStatus)],
         replicas: &[ReplicaInspection],
     ) {
-        let Some(mut damaged) = self.damage.current.take() else { return };
+        for damaged in std::mem::take(&mut self.damage.current) {
+            self.update_damaged_disk(damaged, leases, replicas);
+        }
+    }
+
+    fn update_damaged_disk(
+        &mut self,
+        mut damaged: DamagedDisk,
+        leases: &[&(NodeId, ReplicaStatus)],
+        replicas: &[ReplicaInspection],
+    ) {
         let machine = &self.machines[damaged.node];
         let has_restarted = !damaged.must_be_abandoned
             && machine.process_number > damaged.process_number
@@ -105,7 +117,7 @@ impl World {
         if self.invariants.list_shard_ids().all(|shard_id| damaged.repaired_shards.contains(&shard_id)) {
             tracing::info!("the damage to node {} is repaired", get_node_id(damaged.node));
         } else {
-            self.damage.current = Some(damaged);
+            self.damage.current.push(damaged);
         }
     }
 
@@ -116,11 +128,15 @@ impl World {
 
     fn save_image_of_node(&mut self, node: usize) {
         if self.machines[node].get_member().is_some() && !self.damage.is_damaged(node) {
-            let image = self.machines[node].disk.copy_image();
-            image.fs.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);
-            image.update_engine_faults(|faults| *faults = self.scenario.engine_faults);
-            self.damage.images.insert(node, image);
+            self.damage.images.insert(node, self.copy_disk(node));
         }
+    }
+
+    pub fn copy_disk(&self, node: usize) -> VirtualDisk {
+        let image = self.machines[node].disk.copy_image();
+        image.fs.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);
+        image.update_engine_faults(|faults| *faults = self.scenario.engine_faults);
+        image
     }
 
     pub fn choose_damage_target(&mut self) -> Option<usize> {
@@ -128,7 +144,7 @@ impl World {
         self.may_damage_disk(node).then_some(node)
     }
 
-    fn may_damage_disk(&self, node: usize) -> bool {
+    pub fn may_damage_disk(&self, node: usize) -> bool {
         self.invariants.is_bootstrapped
             && self.damage.is_repaired()
             && self.damage.waiver.is_none()
@@ -137,19 +153,24 @@ impl World {
     }
 
     fn record_damage(&mut self, node: usize, process_number: u32, must_be_abandoned: bool) {
-        self.damage.current =
-            Some(DamagedDisk { node, process_number, must_be_abandoned, repaired_shards: BTreeSet::new() });
+        self.damage.current.push(DamagedDisk {
+            node,
+            process_number,
+            must_be_abandoned,
+            repaired_shards: BTreeSet::new(),
+        });
     }
 
     /// Returns the number of the process that it stopped.
-    fn power_off_node(&mut self, node: usize) -> u32 {
+    fn stop_node(&mut self, node: usize) -> u32 {
+        let kind = if self.random.draw_bool(0.25) { StopKind::Crash } else { StopKind::PowerLoss };
         let downtime = self.random.draw_log_uniform(10 * MILLISECOND..=2 * SECOND);
-        self.stop_process(node, StopKind::PowerLoss, downtime);
+        self.stop_process(node, kind, downtime);
         self.machines[node].process_number - 1
     }
 
     pub fn wipe_disk(&mut self, node: usize) -> bool {
-        let process_number = self.power_off_node(node);
+        let process_number = self.stop_node(node);
         self.machines[node].disk = VirtualDisk::new(self.random.draw_seed());
         self.record_damage(node, process_number, true);
         true
@@ -235,14 +256,14 @@ impl World {
         disk
     }
 
-    /// Powers off `node`, and replaces its disk with the result of `damage`.
-    fn replace_disk(
+    /// Stops `node`, and replaces its disk with the result of `damage`.
+    pub fn replace_disk(
         &mut self,
         node: usize,
         damage: impl FnOnce(&mut World, VirtualDisk) -> VirtualDisk,
     ) -> bool {
         let directory = self.get_member(node).disk.get_disk_directory().join("log");
-        let process_number = self.power_off_node(node);
+        let process_number = self.stop_node(node);
         let disk = damage(self, self.machines[node].disk.copy_image());
         self.record_damage(node, process_number, disk.read_log_sequence(&directory).is_err());
         self.machines[node].disk = disk;

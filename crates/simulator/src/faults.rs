@@ -94,6 +94,8 @@ static ADDITIONAL_FAULTS: &[(f64, Fault)] = &[
     (0.005, define_fault("isolation_with_waiver", Cluster(World::isolate_node_and_waive_it))),
     (0.1, define_fault("zone_and_survivor_loss", Cluster(World::lose_zone_and_survivor))),
     (0.03, define_fault("unwitnessed_rollback", Damage(World::prepare_unwitnessed_rollback))),
+    (0.08, define_fault("zone_rollback", Cluster(|world| world.start_zone_rollback(false)))),
+    (0.04, define_fault("directory_move", Cluster(|world| world.start_zone_rollback(true)))),
     (0.02, define_fault("isolation_without_lease", Cluster(World::isolate_node_without_lease))),
     (0.04, define_fault("isolation_with_drift", Cluster(World::isolate_node_with_slow_clock))),
     (0.04, define_fault("isolation_with_stopped_clock", Cluster(World::isolate_node_with_stopped_clock))),
@@ -106,6 +108,8 @@ pub enum FaultEvent {
     UnblockLinks(Vec<Link>),
     StopIfDrained { node: usize, process_number: u32 },
     RollBackUnwitnessed { node: usize, partner_zone: usize },
+    CopyZone,
+    RollBackZone,
     EndIoErrors { node: usize },
     RestoreCapacity { node: usize },
     EndWritePressure { node: usize },
@@ -127,6 +131,8 @@ impl World {
             FaultEvent::RollBackUnwitnessed { node, partner_zone } => {
                 self.roll_back_unwitnessed(node, partner_zone)
             }
+            FaultEvent::CopyZone => self.copy_zone(),
+            FaultEvent::RollBackZone => self.roll_back_zone(),
             FaultEvent::EndIoErrors { node } => self.end_io_errors(node),
             FaultEvent::RestoreCapacity { node } => {
                 self.machines[node].disk.fs.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);

@@ -38,6 +38,7 @@ mod upgrade;
 mod waits;
 mod workload;
 mod world;
+mod zone_rollback;
 
 use std::panic::{self, AssertUnwindSafe};
 

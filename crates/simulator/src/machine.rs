@@ -6,6 +6,7 @@ use bytes::Bytes;
 use zonemeta_liveness::{Heartbeat, Liveness, LivenessView, WorkerReport};
 use zonemeta_node::{Disk, Input, Joiner, LogWriter, Worker};
 use zonemeta_storage::Engine;
+use zonemeta_storage::memory::MemoryFileSystem;
 
 use crate::capacity::ServiceQueue;
 use crate::disk::VirtualDisk;
@@ -20,6 +21,8 @@ const MAX_IO_ERROR_DELAY: Nanos = SECOND;
 
 pub struct Machine {
     pub disk: VirtualDisk,
+    /// Holds the boot marker until a power loss.
+    pub runtime_fs: MemoryFileSystem,
     pub clock: Clock,
     pub process: Process,
     /// Increases when a process stops.
@@ -116,6 +119,7 @@ impl Machine {
     pub fn new(random: &mut Random) -> Machine {
         Machine {
             disk: VirtualDisk::new(random.draw_seed()),
+            runtime_fs: MemoryFileSystem::new(0),
             clock: Clock::new(0, draw_uptime(random)),
             process: Process::Stopped,
             process_number: 0,

@@ -33,12 +33,19 @@ impl World {
         let (lost, survivors): (Vec<usize>, _) =
             (0..self.machines.len()).partition(|&node| get_zone(node) == zone);
         // Otherwise the outage may overlap a survivor's restart, or the end of its partition.
+        let has_crashes = is_recovered && self.random.draw_bool(0.4);
         if is_recovered {
             self.run_until(self.get_time() + LINK_RESUMPTION_TIME, |_| false)?;
             self.wait_for_recovery()?;
-            self.stop_survivor_before_outage(&survivors)?;
+            match has_crashes {
+                true => _ = self.run_until(self.get_time() + 2 * SECOND, |_| false)?,
+                false => self.stop_survivor_before_outage(&survivors)?,
+            }
         }
-        let exposed = self.find_exposed_nodes();
+        let mut exposed = self.find_exposed_nodes();
+        if has_crashes {
+            self.crash_survivors_before_outage(&survivors)?;
+        }
         tracing::info!("FAULT final outage of zone {zone}, with {exposed:?}");
         self.faults.add_count("final_zone_outage", 1);
         for &node in &lost {
@@ -48,8 +55,9 @@ impl World {
         self.wait_for_service_or_waive(zone, &exposed)?;
         // An arbiter that is switched off as a survivor restarts is one more failure.
         if self.operator.is_finished() && self.random.draw_bool(0.6) {
-            self.restart_survivors(&survivors)?;
-            self.wait_for_service_or_waive(zone, &ExposedNodes::default())?;
+            let rebooted = self.restart_survivors(&survivors)?;
+            self.wait_for_service_or_waive(zone, &rebooted)?;
+            exposed.links.extend(rebooted.nodes.iter().map(|&node| (node, node)));
         }
         self.run_second_failure(zone, &exposed)?;
         self.machines.iter_mut().for_each(|machine| machine.conditions.powered_off_until = 0);
@@ -76,18 +84,53 @@ impl World {
         Ok(())
     }
 
-    fn restart_survivors(&mut self, survivors: &[usize]) -> CheckResult {
+    /// These crashes permit no wait. Returns at any time from their instant until the processes have started again.
+    fn crash_survivors_before_outage(&mut self, survivors: &[usize]) -> CheckResult {
+        let mut nodes = survivors.to_vec();
+        let (downtime, delay) = if self.has_several_nodes_per_zone() && self.random.draw_bool(0.7) {
+            nodes = vec![self.random.choose_item(survivors)];
+            let downtime = self.random.draw_uniform(MILLISECOND..=3 * SECOND);
+            (downtime, self.random.draw_uniform(0..=downtime + SECOND))
+        } else {
+            // No link between survivors gets an arbiter in the lost zone.
+            nodes.retain(|_| self.random.draw_bool(0.6));
+            (
+                self.random.draw_log_uniform(MILLISECOND..=3 * SECOND),
+                self.random.draw_uniform(0..=500 * MILLISECOND),
+            )
+        };
+        nodes.retain(|&node| self.has_boot_marker(node));
+        tracing::info!("FAULT crash before the outage");
+        self.faults.add_count("crash_before_outage", nodes.len() as u64);
+        nodes
+            .into_iter()
+            .for_each(|node| self.kill_process(node, StopKind::Crash, self.get_time() + downtime));
+        self.update_wait_causes();
+        self.run_until(self.get_time() + delay, |_| false).map(drop)
+    }
+
+    /// Only nodes that reboot together may wait, because one can be the arbiter of another.
+    fn restart_survivors(&mut self, survivors: &[usize]) -> Result<ExposedNodes, String> {
         let silent_since = (self.service_confirmed_at - SECOND).max(self.get_last_delivery_time());
         self.run_until(silent_since + RESTART_DELAY, |_| false)?;
-        tracing::info!("FAULT power loss during the outage");
-        self.faults.add_count("power_loss_during_outage", 1);
-        for &node in survivors {
-            if self.random.draw_bool(0.6) {
-                let restart_time = self.get_time() + self.random.draw_log_uniform(MILLISECOND..=4 * SECOND);
-                self.kill_process(node, StopKind::PowerLoss, restart_time);
+        let mut nodes = Vec::from_iter(survivors.iter().copied().filter(|_| self.random.draw_bool(0.6)));
+        let (name, kind) = match self.random.draw_index(3) {
+            0 => ("crash_during_outage", StopKind::Crash),
+            1 => ("power_loss_during_outage", StopKind::PowerLoss),
+            _ => {
+                nodes = vec![self.random.choose_item(survivors)];
+                ("reboot_during_outage", StopKind::PowerLoss)
             }
+        };
+        tracing::info!("FAULT {name}");
+        self.faults.add_count(name, 1);
+        for &node in &nodes {
+            let restart_time = self.get_time() + self.random.draw_log_uniform(MILLISECOND..=4 * SECOND);
+            self.kill_process(node, kind, restart_time);
         }
-        Ok(())
+        let is_single = nodes.len() == 1;
+        nodes.retain(|&node| !is_single && !self.has_boot_marker(node));
+        Ok(ExposedNodes { nodes, links: Vec::new() })
     }
 
     /// Waits until every shard has a serving leader at least a second later, and then until each has committed an entry

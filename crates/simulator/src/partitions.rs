@@ -34,7 +34,7 @@ impl World {
         (minority, majority)
     }
 
-    fn cut_links(&mut self, links: Vec<Link>, start_time: Nanos, end_time: Nanos) {
+    pub fn cut_links(&mut self, links: Vec<Link>, start_time: Nanos, end_time: Nanos) {
         self.schedule_fault_event(start_time, FaultEvent::BlockLinks(links.clone()));
         self.schedule_fault_event(end_time, FaultEvent::UnblockLinks(links));
     }

@@ -4,8 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::path::Path;
 use std::sync::Arc;
 
-use zonemeta_node::{Node, Opened, open_node};
-use zonemeta_storage::memory::EngineFailure;
+use zonemeta_node::{BootMarker, Node, Opened, open_node};
+use zonemeta_storage::memory::{EngineFailure, MemoryFileSystem};
 use zonemeta_storage::{Engine, StorageError, StorageResult};
 
 use crate::machine::{LivenessThread, LogThread, Member, Process, WorkerThread, draw_uptime};
@@ -72,6 +72,7 @@ impl World {
             self.scenario.generate_settings(node, self.invariants.is_bootstrapped, &mut self.random);
         let (node_seed, engine_seed) = (self.random.draw_seed(), Cell::new(self.random.draw_seed()));
         let fs = Arc::new(self.machines[node].disk.fs.clone());
+        let marker = BootMarker::open(&self.machines[node].runtime_fs, "/boot-marker".as_ref())?;
         let disk = RefCell::new(&mut self.machines[node].disk);
         let open_engine = |path: &Path| -> StorageResult<Arc<dyn Engine>> {
             let seed = engine_seed.replace(engine_seed.get().wrapping_add(1));
@@ -81,7 +82,7 @@ impl World {
                 self.scenario.build_engine_options(seed),
             )
         };
-        open_node(&settings, fs, &open_engine, node_seed)
+        open_node(&settings, fs, &open_engine, marker, node_seed)
     }
 
     fn start_threads(&mut self, node: usize, opened: Node) {
@@ -162,6 +163,12 @@ impl World {
         Ok(())
     }
 
+    /// Returns the previous memory. The node must be stopped.
+    pub fn replace_host_memory(&mut self, node: usize, runtime_fs: MemoryFileSystem) -> MemoryFileSystem {
+        self.waits.record_reboot(node);
+        std::mem::replace(&mut self.machines[node].runtime_fs, runtime_fs)
+    }
+
     fn stop_process_abruptly(&mut self, node: usize) {
         let kind = self.random.choose_item(&[StopKind::Crash, StopKind::PowerLoss]);
         let downtime = self.random.draw_log_uniform(10 * MILLISECOND..=SECOND);
@@ -195,6 +202,7 @@ impl World {
             StopKind::PowerLoss => {
                 machine.disk.fs.simulate_power_loss();
                 machine.clock.set_reading(time, draw_uptime(&mut self.random));
+                self.replace_host_memory(node, MemoryFileSystem::new(0));
             }
         }
         self.queue.schedule_after(downtime, Event::StartProcess { node });

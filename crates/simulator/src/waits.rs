@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use zonemeta_protocol::{Position, ReplicaInspection, ShardId, VoterIdentity};
+use zonemeta_protocol::{Feature, Position, ReplicaInspection, ShardId, VoterIdentity};
 
 use crate::scenario::{ZONE_COUNT, get_zone};
 use crate::time::{MILLISECOND, Nanos, SECOND};
@@ -33,6 +33,8 @@ pub struct WaitCauses {
     disturbed_at: Nanos,
     /// Per node: from its latest stop while ready until it was ready again.
     downtimes: BTreeMap<usize, Range<Nanos>>,
+    /// Per node: since when it has been ready with its present boot marker.
+    marked_since: BTreeMap<usize, Nanos>,
     /// Per node: the latest process that was ready.
     ready_process_numbers: BTreeMap<usize, u32>,
     /// The pairs of nodes that have not heard each other, since the cluster was last undisturbed.
@@ -48,7 +50,7 @@ pub struct WaitCauses {
 /// The survivors with which a shard may wait.
 #[derive(Debug, Default)]
 pub struct ExposedNodes {
-    nodes: Vec<usize>,
+    pub nodes: Vec<usize>,
     pub links: Vec<(usize, usize)>,
 }
 
@@ -56,6 +58,10 @@ impl WaitCauses {
     pub fn record_fault(&mut self, end_time: Nanos) {
         self.fault_end_times.push(end_time);
         self.disturbed_at = self.disturbed_at.max(end_time);
+    }
+
+    pub fn record_reboot(&mut self, node: usize) {
+        self.marked_since.remove(&node);
     }
 
     pub fn record_configuration(&mut self, replica: &ReplicaInspection, time: Nanos) {
@@ -114,6 +120,7 @@ impl World {
                 }
                 if is_ready {
                     downtime.end = time;
+                    self.waits.marked_since.entry(node).or_insert(time);
                     self.waits.ready_process_numbers.insert(node, machine.process_number);
                 } else if self.operator.is_active(node) {
                     self.waits.disturbed_at = self.waits.disturbed_at.max(time);
@@ -149,19 +156,32 @@ impl World {
                 || downtimes.iter().any(|(&other, downtime)| {
                     other != node && self.operator.is_active(other) && overlaps(downtime.end)
                 });
+            let needs_lost_zone = self.get_time() < downtime.start + EARLIER_FAILURE_DELAY
+                || self.machines[node].get_member().is_some()
+                || !self.has_several_nodes_per_zone();
             downtime.end == Nanos::MAX
-                && (self.get_time() < downtime.start + EARLIER_FAILURE_DELAY
-                    || self.machines[node].get_member().is_some()
-                    || !self.has_several_nodes_per_zone()
-                    || has_further_failure)
+                && (needs_lost_zone && !self.has_boot_marker(node) || has_further_failure)
         };
         let mut nodes: Vec<_> = downtimes.iter().filter(is_exposed).map(|(&node, _)| node).collect();
         // A drain that reaches its deadline in this instant stops the process after the zone.
         nodes.extend((0..self.machines.len()).filter(|&node| {
             let machine = &self.machines[node];
-            machine.conditions.draining_until == self.get_time() && machine.get_member().is_some()
+            machine.conditions.draining_until == self.get_time()
+                && machine.get_member().is_some()
+                && !self.has_boot_marker(node)
         }));
         ExposedNodes { nodes, links: silent_links.clone() }
+    }
+
+    /// Whether `node` has been ready since its latest reboot, for long enough that a restart of its process needs no wait.
+    pub fn has_boot_marker(&self, node: usize) -> bool {
+        let mut members = self.machines.iter().filter_map(|machine| machine.get_member());
+        members.all(|member| Feature::BootMarker.is_enabled(member.map.get_cluster_version()))
+            && self
+                .waits
+                .marked_since
+                .get(&node)
+                .is_some_and(|time| time + RECONFIGURATION_DELAY <= self.get_time())
     }
 
     pub fn has_several_nodes_per_zone(&self) -> bool {

@@ -150,6 +150,7 @@ fn end_fault(fault: &Fault, node: &Node, limits: DiskLimits) -> Result<()> {
             node.cgroups.set_disk_limits(DiskLimits::default())?;
             node.supervisor.kill_process();
             node.supervisor.wait_for_exit();
+            node.runtime_directory.erase()?;
             if fault.action == Action::Wipe { node.disk.erase() } else { node.disk.remount() }?;
             node.cgroups.set_disk_limits(limits)?;
         }

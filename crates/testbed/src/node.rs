@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 
 use crate::cgroup::Cgroups;
-use crate::command::{create_shell_command, find_program};
+use crate::command::{CleanupGuard, create_shell_command, find_program};
 use crate::disk::Disk;
 use crate::loop_device::DiskStatistics;
 use crate::process::Supervisor;
@@ -59,6 +59,23 @@ pub struct UnexpectedExit {
     pub status: String,
 }
 
+/// Stands for the memory of the node's host, which holds its boot marker.
+pub(crate) struct RuntimeDirectory {
+    path: PathBuf,
+    _guard: CleanupGuard,
+}
+
+impl RuntimeDirectory {
+    pub fn create() -> Result<RuntimeDirectory> {
+        let path = tempfile::TempDir::with_prefix_in("zonemeta-testbed-", "/dev/shm")?.keep();
+        Ok(RuntimeDirectory { _guard: CleanupGuard::spawn(r#"rm -rf "$1""#, &[path.as_os_str()])?, path })
+    }
+
+    pub fn erase(&self) -> Result<()> {
+        Ok(fs::read_dir(&self.path)?.try_for_each(|entry| fs::remove_dir_all(entry?.path()))?)
+    }
+}
+
 pub(crate) struct Node {
     pub description: NodeDescription,
     pub program: PathBuf,
@@ -68,6 +85,7 @@ pub(crate) struct Node {
     /// Present if a fault slows the node's disk.
     pub sync_delay: Option<SyncDelay>,
     pub supervisor: Arc<Supervisor>,
+    pub runtime_directory: RuntimeDirectory,
     /// Dropped before `disk`, so that disk limits do not delay the unmount.
     pub cgroups: Cgroups,
     pub disk: Disk,
@@ -116,6 +134,7 @@ impl Node {
             command.arg(find_program("setpriv")?).arg(format!("--reuid={user_id}")).args(SETPRIV_OPTIONS);
         }
         command.arg(&self.program).args(["node", "--config"]).arg(self.description.get_config_path());
+        command.env("RUNTIME_DIRECTORY", &self.runtime_directory.path);
         let log = File::options().append(true).open(&self.description.log_path)?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(self.process_group);
         Ok(command)

@@ -15,7 +15,7 @@ use crate::command::CleanupGuard;
 use crate::disk::Disk;
 use crate::namespaces::Namespaces;
 use crate::network::{Firewall, Subnet, get_user_id};
-use crate::node::{Node, NodeDescription};
+use crate::node::{Node, NodeDescription, RuntimeDirectory};
 use crate::settings::{Action, Fault, TestbedSettings, ZONE_COUNT, ZONE_NAMES};
 use crate::sync_delay::SyncDelay;
 
@@ -66,6 +66,7 @@ impl Setup<'_> {
                 user_id: firewall.is_some().then(|| get_user_id(index)),
                 sync_delay: self.create_sync_delay(index),
                 supervisor: Arc::default(),
+                runtime_directory: RuntimeDirectory::create()?,
                 cgroups: self.create_cgroups(&disk),
                 disk,
             });

@@ -31,6 +31,7 @@ pub struct LocalNode {
     pub address: String,
     pub http_address: String,
     pub data_dir: PathBuf,
+    pub runtime_dir: PathBuf,
     pub log_path: PathBuf,
     pub command: Vec<String>,
 }
@@ -146,6 +147,7 @@ impl ClusterDirectory {
             id: info.id,
             zone: info.zone.clone(),
             address: info.address.clone(),
+            runtime_dir: config.get_runtime_directory(),
             http_address: config.http_address,
             data_dir: config.data_directory,
             log_path: directory.join("node.log"),

@@ -3,6 +3,7 @@
 mod arbiters;
 mod archives;
 mod bad_requests;
+mod boot_markers;
 mod bootstrap;
 mod candidates;
 mod catalog_copies;

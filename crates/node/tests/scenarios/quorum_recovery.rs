@@ -608,7 +608,14 @@ fn known_issue_need_free_space_to_discard_old_rows_after_a_downgrade() {
     });
     let open_engine = |directory: &std::path::Path| Ok(disk.engines.borrow()[directory].clone() as _);
     let start_node = |seed| {
-        zonemeta_node::open_node(settings, std::sync::Arc::new(disk.fs.clone()), &open_engine, seed).map(drop)
+        zonemeta_node::open_node(
+            settings,
+            std::sync::Arc::new(disk.fs.clone()),
+            &open_engine,
+            Default::default(),
+            seed,
+        )
+        .map(drop)
     };
     start_node(1001).unwrap();
     // The file lacks the latest start, as after one of 0.2.0.

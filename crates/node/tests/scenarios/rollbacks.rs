@@ -6,6 +6,7 @@ use zonemeta_protocol::{NodeId, Rejection, Reply, RequestBody};
 use zonemeta_storage::FileSystem;
 
 use crate::harness::*;
+use crate::waits::assert_wait_until_waiver;
 
 /// Covers the suspension of a link with one arbiter.
 const SUSPENSION_DELAY: std::time::Duration = std::time::Duration::from_secs(4);
@@ -111,23 +112,27 @@ fn rule_14_keeps_waiting_after_second_restart() {
 }
 
 #[test]
-fn serve_after_survivors_lose_power_during_zone_outage() {
+fn wait_only_if_survivors_lose_power_together_during_zone_outage() {
     for node_count in [3, 6] {
         let (mut cluster, [leader, successor, third]) = start_with_node_count(node_count);
         cluster[leader].power_off();
         cluster.run_for(SUSPENSION_DELAY);
         cluster.split_shard();
-        for (value, node_ids) in (1..).zip([&[successor][..], &[third], &[successor, third]]) {
+        for (value, node_id) in (1..).zip([successor, third]) {
             cluster.put_value(SHARD, LOWER_KEY, value);
             cluster.put_value(CHILD, UPPER_KEY, value);
             cluster.run_for(100 * MILLISECOND);
-            node_ids.iter().for_each(|&node_id| cluster[node_id].power_off());
+            cluster[node_id].power_off();
             cluster.run_for(SUSPENSION_DELAY);
-            node_ids.iter().for_each(|&node_id| cluster[node_id].power_on());
+            cluster[node_id].power_on();
             let is_serving = |c: &Cluster| c.find_leader(SHARD).and(c.find_leader(CHILD)).is_some();
             assert!(cluster.wait_until("both shards serve", is_serving) < 1500 * MILLISECOND);
             cluster.assert_acknowledged_values();
         }
+        for node_id in cluster.list_node_ids().into_iter().filter(|&node_id| node_id != leader) {
+            cluster[node_id].cycle_power();
+        }
+        assert_wait_until_waiver(&mut cluster, vec![leader]);
     }
 }
 

@@ -345,7 +345,19 @@ fn use_no_coverage_of_standby_that_is_rolled_back_across_a_promotion_on_its_node
     cluster[leader].power_on();
 
     let start = cluster.time;
+    // The target was the leader's arbiter. Only the leader gets waivers, so that it asks the standby for its vote.
+    cluster.run_for(2 * SECOND);
+    for node_id in cluster.list_node_ids() {
+        if cluster[node_id].is_stopped() {
+            cluster.send_waiver(leader, node_id).unwrap();
+        }
+    }
     cluster.run_for(5 * SECOND);
+    assert!(
+        !cluster
+            .list_packets(start, |header| header.to == target && header.is_message(SHARD, Kind::PreVote))
+            .is_empty()
+    );
     assert_eq!(cluster[target].disk_ids.len(), 1, "no witness detects the rollback");
     let responses = cluster.list_packets(start, |header| {
         header.from == target

@@ -54,6 +54,18 @@ pub fn waive_awaited_nodes(cluster: &mut Cluster, shard_id: ShardId) -> Vec<Node
     awaited_ids
 }
 
+/// Requires that the shard waits, that the status names exactly `expected_ids`, and that their waiver ends the wait.
+#[track_caller]
+pub fn assert_wait_until_waiver(cluster: &mut Cluster, mut expected_ids: Vec<NodeId>) {
+    cluster.assert_throughout(10 * SECOND, "the shard waits", |cluster| cluster.find_leader(SHARD).is_none());
+    expected_ids.sort();
+    assert_eq!(waive_awaited_nodes(cluster, SHARD), expected_ids);
+    let start = cluster.time;
+    cluster.put_value(SHARD, LOWER_KEY, 9);
+    assert!(cluster.time - start < 1500 * MILLISECOND, "writable after {:?}", cluster.time - start);
+    cluster.assert_acknowledged_values();
+}
+
 #[track_caller]
 fn assert_no_wait(cluster: &mut Cluster) {
     cluster.run_for(10 * SECOND);
@@ -425,14 +437,15 @@ fn serve_after_only_live_voter_restarts() {
 }
 
 #[test]
-fn serve_after_needed_standbys_restart() {
-    let Outage { mut cluster, leader, standbys, .. } = start_with_restartable_standbys();
-    for (value, node_ids) in (3..).zip([&standbys[..1], &standbys[1..], &[leader, standbys[0], standbys[1]]])
-    {
-        node_ids.iter().for_each(|&node_id| cluster[node_id].cycle_power());
+fn wait_only_if_needed_standbys_lose_power_together() {
+    let Outage { mut cluster, leader, follower, absent, standbys } = start_with_restartable_standbys();
+    for (value, node_id) in (3..).zip(standbys) {
+        cluster[node_id].cycle_power();
         cluster.run_for(SECOND);
         assert_writable_within(&mut cluster, 2 * SECOND, value);
     }
+    [leader, standbys[0], standbys[1]].into_iter().for_each(|node_id| cluster[node_id].cycle_power());
+    assert_wait_until_waiver(&mut cluster, vec![follower, absent]);
     assert_recovery_without_standbys(&mut cluster);
 }
 

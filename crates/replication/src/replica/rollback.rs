@@ -184,8 +184,11 @@ impl Replica {
             && self.has_live_quorum(context)
             && !self.is_serving(context, context.now.monotonic)
         {
-            // The rollback check of a standby waits for these.
-            let voters = membership.iter_voters().filter(|voter| !membership.is_absent(voter.id));
+            // The rollback check of a standby waits for these. Beside a wiped voter, it needs the absent one too.
+            let has_wiped_voter =
+                membership.iter_voters().any(|voter| Self::find_replacement_disk(context, voter).is_some());
+            let voters =
+                membership.iter_voters().filter(|voter| has_wiped_voter || !membership.is_absent(voter.id));
             node_ids.extend(voters.map(|voter| voter.id.get_node_id()));
         }
         let links = checks.suspensions.links.iter().filter(|link| {

@@ -25,9 +25,10 @@ use crate::monitoring::metrics::Metrics;
 use crate::network::listener::{bind_listener, resolve_listen_address};
 use crate::system::reserve_file::{ReserveFileSystem, create_reserve_file};
 use crate::system::resources::{
-    build_engine_options, build_node_settings, configure_allocator, limit_disk_use, lock_data_directory,
+    build_engine_options, build_node_settings, configure_allocator, limit_disk_use, lock_directory,
     raise_descriptor_limit,
 };
+use crate::system::runtime_directory::RuntimeDirectory;
 
 /// Runs a node in this process, and returns only if the configuration, the data directory's lock or a socket
 /// is unusable. Call it outside any tokio runtime.
@@ -40,7 +41,7 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     let listen_address = resolve_listen_address("listen_address", config.get_listen_address(), has_tls)?;
     let http_address = resolve_listen_address("http_address", &config.http_address, has_tls)?;
     let (tls, heartbeat_codec) = load_credentials(&config)?;
-    let _lock = lock_data_directory(&config.data_directory)?;
+    let _lock = lock_directory("data_directory", &config.data_directory)?;
     verify_cluster_is_stopped(&config, tls.as_ref())?;
     let http_listener = bind_listener(http_address)?;
     let sockets = NodeSockets {
@@ -84,6 +85,7 @@ fn load_credentials(config: &NodeConfig) -> anyhow::Result<(Option<TlsContext>, 
 }
 
 fn open_and_serve(process: Arc<ProcessState>, sockets: NodeSockets, client: Client) -> anyhow::Result<()> {
+    let runtime_directory = RuntimeDirectory::lock(&process.config)?;
     let mut settings = build_node_settings(&process.config);
     settings.cluster_id = process.get_configured_cluster_id();
     if let Some(configured_count) = process.config.worker_count.filter(|&count| count > settings.worker_count)
@@ -112,7 +114,9 @@ fn open_and_serve(process: Arc<ProcessState>, sockets: NodeSockets, client: Clie
         Ok(Arc::new(engine.start_threads(&process.scheduler, merge_thread_count)?) as Arc<dyn Engine>)
     };
     loop {
-        let open = || open_node(&settings, fs.clone(), &open_engine, rand::random());
+        let open = || {
+            open_node(&settings, fs.clone(), &open_engine, runtime_directory.open_marker(), rand::random())
+        };
         let opened = retry_read_errors(&process, open)
             .with_context(|| format!("cannot open data_directory {:?}", settings.data_directory))?;
         match opened {

@@ -5,4 +5,5 @@ pub(crate) mod core_speed;
 pub(crate) mod reserve_file;
 pub(crate) mod resources;
 pub(crate) mod runnable_clock;
+pub(crate) mod runtime_directory;
 pub(crate) mod time_slice;

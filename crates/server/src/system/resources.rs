@@ -190,11 +190,11 @@ pub(crate) fn raise_descriptor_limit() -> usize {
 
 /// Creates `path` if it is missing and locks it until the result is dropped. The lock is on the directory
 /// itself, so removing its files does not release it.
-pub(crate) fn lock_data_directory(path: &Path) -> anyhow::Result<File> {
+pub(crate) fn lock_directory(parameter: &str, path: &Path) -> anyhow::Result<File> {
     let directory = OsFileSystem
         .create_directory(path)
         .and_then(|()| File::open(path))
-        .with_context(|| format!("cannot open data_directory {path:?}"))?;
+        .with_context(|| format!("cannot open {parameter} {path:?}"))?;
     let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
         match directory.try_lock() {
@@ -202,8 +202,8 @@ pub(crate) fn lock_data_directory(path: &Path) -> anyhow::Result<File> {
             Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
                 std::thread::sleep(LOCK_RETRY_DELAY)
             }
-            Err(TryLockError::WouldBlock) => bail!("data_directory {path:?} is locked by another process"),
-            Err(TryLockError::Error(error)) => bail!("cannot lock data_directory {path:?}: {error}"),
+            Err(TryLockError::WouldBlock) => bail!("{parameter} {path:?} is locked by another process"),
+            Err(TryLockError::Error(error)) => bail!("cannot lock {parameter} {path:?}: {error}"),
         }
     }
 }

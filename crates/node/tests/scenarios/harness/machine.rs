@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zonemeta_node::{
-    Effect, Input, JOIN_INTERVAL, Job, Joiner, Node, NodeSettings, Opened, PeerFrame, Worker, open_node,
+    BootMarker, Effect, Input, JOIN_INTERVAL, Job, Joiner, Node, NodeSettings, Opened, PeerFrame, Worker,
+    open_node,
 };
 use zonemeta_protocol::{
     BootstrapRequest, DiskId, MonotonicTime, Now, ReplicaStatus, Response, SigningKey, codec,
 };
+use zonemeta_storage::memory::MemoryFileSystem;
 use zonemeta_storage::{Engine, IoScheduler, StorageError, StorageResult};
 
 use super::{Kind, Network, Packet, STEP, VirtualDisk};
@@ -66,6 +68,8 @@ enum Process {
 pub struct Machine {
     pub settings: NodeSettings,
     pub disk: VirtualDisk,
+    /// The host's memory, with the boot marker.
+    pub runtime_fs: MemoryFileSystem,
     pub conditions: Conditions,
     /// Every disk ID under which the node has run as a member.
     pub disk_ids: Vec<DiskId>,
@@ -103,6 +107,7 @@ impl Machine {
         Machine {
             settings,
             disk: VirtualDisk::new(seed),
+            runtime_fs: MemoryFileSystem::new(0),
             conditions,
             disk_ids: Vec::new(),
             exit_error: None,
@@ -118,8 +123,14 @@ impl Machine {
         }
     }
 
-    /// Loses the process and the unsynced writes.
+    /// Loses the process, the unsynced writes and the boot marker.
     pub fn power_off(&mut self) {
+        self.kill_process();
+        self.runtime_fs = MemoryFileSystem::new(0);
+    }
+
+    /// Like [`Machine::power_off`], but keeps the boot marker.
+    pub fn kill_process(&mut self) {
         self.process = Process::Stopped;
         self.disk.simulate_power_loss();
     }
@@ -222,9 +233,11 @@ impl Machine {
 
     fn start_process(&mut self, time: Duration) -> StorageResult<()> {
         self.seed += 1;
+        let marker = BootMarker::open(&self.runtime_fs, "/boot-marker".as_ref())?;
         let open_engine = |path: &Path| Ok(self.disk.open_engine(path) as Arc<dyn Engine>);
         self.process =
-            match open_node(&self.settings, Arc::new(self.disk.fs.clone()), &open_engine, self.seed)? {
+            match open_node(&self.settings, Arc::new(self.disk.fs.clone()), &open_engine, marker, self.seed)?
+            {
                 Opened::Joining(joiner) => Process::Joining { joiner: Box::new(joiner), tick_at: time },
                 Opened::Member(node) => {
                     self.signing_key = Some(node.workers[0].derive_signing_key());

@@ -1,0 +1,167 @@
+//! Restarts of processes, whose boot markers spare them the waits of a reboot, and outdated directories beside a marker.
+
+use std::time::Duration;
+
+use zonemeta_protocol::NodeId;
+
+use crate::harness::*;
+use crate::standbys::{Outage, assert_writable_within, start_with_standbys};
+use crate::waits::{power_off_nodes, start_six_nodes};
+use crate::zone_rollbacks::assert_wait_for_partner;
+
+fn restart_processes(cluster: &mut Cluster, node_ids: &[NodeId], downtime: Duration) {
+    node_ids.iter().for_each(|&node_id| cluster[node_id].kill_process());
+    cluster.run_for(downtime);
+    node_ids.iter().for_each(|&node_id| cluster[node_id].power_on());
+}
+
+/// The voter's process is down from 1 s to 4 s. Its peers suspend their links at about 2.3 s.
+#[test]
+fn serve_whenever_zone_is_lost_around_process_restart() {
+    for loss_time_ms in [700, 1000, 1300, 2100, 2250, 3000, 4100, 4300, 4550, 4650] {
+        let (mut cluster, [lost, restarted, _], spares) = start_six_nodes();
+        for time_ms in (0..5000).step_by(50) {
+            if time_ms == loss_time_ms {
+                power_off_nodes(&mut cluster, &[lost, spares[0]]);
+            }
+            match time_ms {
+                1000 => cluster[restarted].kill_process(),
+                4000 => cluster[restarted].power_on(),
+                _ => {}
+            }
+            cluster.run_for(50 * MILLISECOND);
+        }
+        cluster.run_for(SECOND);
+        assert!(cluster.find_leader(SHARD).is_some(), "loss_time_ms={loss_time_ms}");
+        assert_writable_within(&mut cluster, SECOND, 2);
+    }
+}
+
+/// No process but the last runs for long enough to complete a rollback check.
+#[test]
+fn serve_after_all_surviving_processes_restart_repeatedly() {
+    for outage_duration in [Duration::ZERO, 5 * SECOND] {
+        let (mut cluster, [lost, second, third], spares) = start_six_nodes();
+        power_off_nodes(&mut cluster, &[lost, spares[0]]);
+        cluster.run_for(outage_duration);
+        for _ in 0..4 {
+            restart_processes(&mut cluster, &[second, third, spares[1], spares[2]], STEP);
+            cluster.run_for(300 * MILLISECOND);
+        }
+        assert_writable_within(&mut cluster, 2 * SECOND, 2);
+    }
+}
+
+/// The third voter loses the state that the lost one had delegated.
+#[test]
+fn serve_when_third_process_restarts_before_stopped_one_returns() {
+    let (mut cluster, [lost, stopped, third], spares) = start_six_nodes();
+    cluster[stopped].kill_process();
+    cluster.run_for(4 * SECOND);
+    power_off_nodes(&mut cluster, &[lost, spares[0]]);
+    cluster.run_for(5 * SECOND);
+    restart_processes(&mut cluster, &[third], SECOND);
+    cluster.run_for(2 * SECOND);
+    cluster[stopped].power_on();
+    assert_writable_within(&mut cluster, 2 * SECOND, 2);
+}
+
+#[test]
+fn serve_child_of_split_that_stopped_process_missed() {
+    let (mut cluster, [lost, stopped, _], spares) = start_six_nodes();
+    cluster[stopped].kill_process();
+    cluster.split_shard();
+    cluster.put_value(CHILD, UPPER_KEY, 1);
+    power_off_nodes(&mut cluster, &[lost, spares[0]]);
+    cluster[stopped].power_on();
+    cluster.put_value(CHILD, UPPER_KEY, 2);
+    assert_writable_within(&mut cluster, SECOND, 2);
+}
+
+#[test]
+fn serve_when_processes_restart_just_after_second_failure() {
+    let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|_| ());
+    cluster[follower].power_off();
+    assert_writable_within(&mut cluster, 2 * SECOND, 2);
+    restart_processes(&mut cluster, &[leader, standbys[0], standbys[1]], STEP);
+    assert_writable_within(&mut cluster, 2 * SECOND, 3);
+}
+
+/// The copy is from the latest process, or from the one before it.
+#[test]
+fn keep_write_when_disk_is_restored_without_a_reboot() {
+    for has_restarted in [false, true] {
+        let (mut cluster, [partner, restored, outdated], _) = start_six_nodes();
+        cluster[outdated].kill_process();
+        let old_disk = cluster[restored].disk.copy_image();
+        if has_restarted {
+            restart_processes(&mut cluster, &[restored], STEP);
+        }
+        cluster.put_value(SHARD, LOWER_KEY, 2);
+        cluster[partner].power_off();
+        cluster[restored].disk = old_disk;
+        restart_processes(&mut cluster, &[restored, outdated], STEP);
+        assert_wait_for_partner(&mut cluster, partner);
+    }
+}
+
+/// Starts a copy of the stopped node's directory on another host, where it commits with `partner`. Then `partner` fails,
+/// and the outdated directory starts on its own host, whose marker matches it.
+fn commit_on_other_host(cluster: &mut Cluster, moved: NodeId, partner: NodeId) {
+    let first_host = (cluster[moved].disk.copy_image(), cluster[moved].runtime_fs.clone());
+    cluster[moved].cycle_power();
+    cluster.put_value(SHARD, LOWER_KEY, 2);
+    power_off_nodes(cluster, &[partner, moved]);
+    cluster.run_for(10 * STEP);
+    (cluster[moved].disk, cluster[moved].runtime_fs) = first_host;
+    cluster[moved].power_on();
+}
+
+/// The third voter's disk hangs, so it keeps no witness of the copy.
+#[test]
+fn keep_write_of_copy_that_third_voter_answered() {
+    let (mut cluster, [partner, moved, third], _) = start_six_nodes();
+    cluster[third].conditions.sync_latency = Duration::MAX;
+    cluster[moved].kill_process();
+    commit_on_other_host(&mut cluster, moved, partner);
+    cluster[third].conditions.sync_latency = STEP;
+    restart_processes(&mut cluster, &[third], STEP);
+    assert_wait_for_partner(&mut cluster, partner);
+}
+
+/// Restarted arbiters have forgotten the copy's question, although they hold the suspension again.
+#[test]
+fn keep_write_of_copy_that_used_delegated_state_of_third_voter() {
+    for do_arbiters_restart in [false, true] {
+        let (mut cluster, [partner, moved, third], spares) = start_six_nodes();
+        cluster[moved].kill_process();
+        cluster.run_for(4 * SECOND);
+        let partition = cluster.network.isolate_nodes([third, spares[2]]);
+        commit_on_other_host(&mut cluster, moved, partner);
+        cluster.network.remove_rule(partition);
+        if do_arbiters_restart {
+            restart_processes(&mut cluster, &spares[..2], STEP);
+            restart_processes(&mut cluster, &[moved], 2 * SECOND);
+        }
+        assert_wait_for_partner(&mut cluster, partner);
+    }
+}
+
+#[test]
+fn keep_write_of_copy_that_used_its_own_suspension() {
+    for do_arbiters_restart in [false, true] {
+        let (mut cluster, [partner, moved, third], spares) = start_six_nodes();
+        cluster[third].kill_process();
+        cluster.run_for(4 * SECOND);
+        cluster[moved].kill_process();
+        commit_on_other_host(&mut cluster, moved, partner);
+        if do_arbiters_restart {
+            restart_processes(&mut cluster, &spares, STEP);
+        }
+        cluster[third].power_on();
+        // The next process finds no suspension in its log.
+        cluster.run_for(2 * SECOND);
+        restart_processes(&mut cluster, &[moved], STEP);
+        assert_wait_for_partner(&mut cluster, partner);
+    }
+}

@@ -1,0 +1,46 @@
+# The restart of a process must not wait
+
+## Problem
+
+Each start counted as a possible rollback. A node that restarted 0.3 s after a zone's loss left 12 of 24 shards waiting for an operator, on six real processes.
+Once [arbiters forgot their suspensions at a stop](zone-rollback-confirms-suspension.md), a restart of several processes during an outage would have waited too.
+
+## Design
+
+A file on a tmpfs holds the log's sequence after each sync, written before any acknowledgement. A restore of the disk cannot change it, and a reboot erases it.
+If the disk's latest incarnation is the marker's, and the log reaches its sequence, the disk has all that this host wrote. A replica is entered only once it is
+current and the log has synced that, so a restored node gains nothing by restarting again. Entries pass from one process to the next, so a crash loop loses nothing.
+
+The marker cannot see another host: a copy of the directory runs there and commits with A, and then the outdated directory starts beside its matching marker.
+So a voter C must also *vouch* that no unknown incarnation has passed a rollback check since the replica was last current.
+
+## Safety
+
+The copy has no marker, so its check needed each voter. It can have passed C in three ways.
+
+| The copy used | How the outdated directory learns of it |
+|---|---|
+| C's answer | C wrote the copy's nonce to its own marker before it answered |
+| C's delegated state | A majority of the arbiters of C's suspension confirmed it to the copy. C vouches for nothing until a set that intersects each majority has reported its askers |
+| Its own suspension of the link to C | The outdated directory has that suspension too, and audits it in the same way before it accepts C's word |
+
+- The evidence is positive. C's list must *contain* a process no later than the one in which the replica was current. A reboot of C, a failed audit and an overflow only shorten the list.
+- An entry counts as that evidence only if the process answered a heartbeat that C sent after the list's previous change. A delayed heartbeat or view cannot put an old process behind the copy.
+- An arbiter reports only if the first request to hold the suspension reached its present process. One that restarted and was asked again may have forgotten an asker.
+- C must have voted both in the marker's membership and in the latest, so that every check in between needed it. `requires_one_of` evaluates the rule of the check itself for that, which covers standbys and joint configurations.
+- C's own marker can be outdated. Once its replica has needed a full check, C reports only what its present process has seen. Before its check ends, it does not answer its own zone.
+
+**Outside the argument.** A copy that passed C by a waiver, which accepts such a loss. Two processes of one node at once. And outdated directories with matching markers in two zones at once:
+such a directory counts as a restored disk from the start of its copy, if it is ever started again.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| The marker skips the whole check | It loses the copy's writes |
+| Witnesses as C's record | They are negative evidence, which C drops with an unneeded peer. Syncing them before an answer would also silence a voter whose disk hangs |
+| C vouches only if it has not suspended the link since | C suspends it 1.3 s after a stop, so most restarts would still wait if the zone is lost during their start |
+| Arbiters keep suspensions in their markers | An arbiter that returns to an outdated directory would confirm a revoked suspension |
+| A log behind the marker abandons the disk | The full check is as safe, and keeps the rows |
+| An intact replica takes the bound of the answers too | If the source of the bound fails with an uncommitted entry, the replica waits for it |
+| A memory-mapped file | One `pwrite` of 8 bytes per sync is cheap enough, and runs on the simulator's file system unchanged |
