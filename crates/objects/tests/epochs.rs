@@ -85,6 +85,7 @@ fn exceed_versions_of_lost_recreation_that_imported() {
         recover_groups(&mut shard, eras, None);
         let version = put_key(&mut shard, 0);
         assert!(version > lost_version, "version is {version} and lost_version is {lost_version}");
+        assert_eq!(version, RecoveryEpoch(2).get_versions().start() + 1);
     }
 }
 
@@ -148,9 +149,9 @@ fn stay_above_imports_of_cluster_version_6_before_the_first_epoch() {
 #[test]
 fn enter_the_epoch_of_the_controller_if_the_recovery_took_an_earlier_one() {
     let mut shard = start_shard_at_version_6();
-    let previous_version = put_key(&mut shard, 1 << 50);
+    put_key(&mut shard, 1 << 50);
     recover_groups(&mut shard, [RecoveryEpoch(3).get_era(); 2], Some(RecoveryEpoch(35)));
-    assert!(put_key(&mut shard, 1 << 50) > previous_version);
+    assert_eq!(put_key(&mut shard, 1 << 50), RecoveryEpoch(35).get_versions().start() + 1);
 }
 
 /// The second survivor lacks writes that the first had, and no node tells it of the first recovery.
