@@ -26,4 +26,8 @@ It resumes once every node of that zone with a voter has been down for 10 s. Tho
 - Tolerances are 20 points wider. In the planner's model, a balanced cluster makes no change in 600 rounds of an outage.
 - A move needs a shard with standbys, and takes neither their nodes nor that of the extra copy. With two nodes per zone, replicas therefore stay, and a hot range spreads over two leaders.
 
-In the model, with eight survivors, no leader keeps more than a third of one shard's 45,000 operations/s. The tester's workload of 150,000 operations/s was not repeated.
+In the model, with eight survivors, no leader keeps more than a third of one shard's 45,000 operations/s.
+
+On nine processes on four cores, with one zone down, one range received about 50,000 gets/s. In one run, it first split between 9 and 18 s, and no node led over a quarter of it after 54 s.
+None of 4.8 million gets failed. That is the pace of a cluster without an outage, and misses our goal of 30 s. It took 118 splits, each with its interval without standbys.
+The tester's workload of 150,000 operations/s was not repeated.

@@ -82,6 +82,18 @@ fn replace_standby_before_the_graceful_stop_of_its_node_ends() {
     assert_survival_of_zone_loss(&mut cluster, &others[..1]);
 }
 
+/// As in a rolling restart, the shard still has the standbys of the previous node.
+#[test]
+fn wait_for_own_standbys_in_a_stop_directly_after_another_restart() {
+    let Zones { mut cluster, others, voter, .. } = start_zones(|_| ());
+    (0..2).for_each(|_| _ = cluster.add_node(others[1]));
+    stop_gracefully(&mut cluster, &[voter]);
+    cluster[voter].power_on();
+    cluster.wait_until("the voter is ready", |cluster| cluster.is_ready(voter));
+    stop_gracefully(&mut cluster, &others[1..]);
+    assert_survival_of_zone_loss(&mut cluster, &others[..1]);
+}
+
 #[test]
 fn promote_no_learner_on_a_stopping_node() {
     let Zones { mut cluster, others, .. } = start_zones(|_| ());
