@@ -64,7 +64,7 @@ mod write;
 
 pub use bucket_table::copy_stripe_rows;
 pub use machine::{ObjectMachine, ObjectSettings};
-pub use machine_state::build_state_without_rows;
+pub use machine_state::{build_state_without_rows, recover_machine_state};
 pub use memory::RequestMemory;
 pub use record_row::RecordRow;
 pub use tombstones::is_tombstone_key;

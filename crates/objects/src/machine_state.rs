@@ -51,7 +51,10 @@ impl MachineState {
                 let (time_ms, remainder) = codec::decode_prefix(remainder)?;
                 state.tombstones_since_ms = Some(time_ms).filter(|&time_ms| time_ms < u64::MAX);
                 if !remainder.is_empty() {
-                    Tagged(state.extension) = codec::decode(remainder)?;
+                    let (Tagged(extension), remainder) = codec::decode_prefix(remainder)?;
+                    state.extension = extension;
+                    state.time.recovered_at_ms =
+                        (!remainder.is_empty()).then(|| codec::decode(remainder)).transpose()?;
                 }
             }
         }
@@ -60,9 +63,10 @@ impl MachineState {
 
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = codec::encode_stored(&(self, &self.time.wall, self.legacy_version_counter));
-        if self.extension != StateExtension::default() {
+        if self.extension != StateExtension::default() || self.time.recovered_at_ms.is_some() {
             let time_ms = self.tombstones_since_ms.unwrap_or(u64::MAX);
             codec::encode_stored_into(&(time_ms, Tagged(&self.extension)), &mut bytes);
+            self.time.recovered_at_ms.inspect(|time_ms| codec::encode_stored_into(time_ms, &mut bytes));
         } else if let Some(time_ms) = self.tombstones_since_ms {
             codec::encode_stored_into(&time_ms, &mut bytes);
         }
@@ -75,4 +79,11 @@ pub fn build_state_without_rows() -> Vec<u8> {
     let mut time = ShardTime { now_ms: 1, start_ms: 1, ..ShardTime::default() };
     time.wall.used_times = zonemeta_protocol::UsedTimes::UNKNOWN;
     MachineState { time, ..MachineState::default() }.encode()
+}
+
+/// Returns the state of a shard that is recovered at `wall_ms`. Its reconciliation expires all earlier request IDs.
+pub fn recover_machine_state(machine_state: &[u8], wall_ms: u64) -> StorageResult<Vec<u8>> {
+    let mut state = MachineState::decode(machine_state)?;
+    state.time.recovered_at_ms = Some(wall_ms);
+    Ok(state.encode())
 }

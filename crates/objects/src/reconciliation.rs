@@ -111,9 +111,7 @@ impl ObjectMachine {
                 let counter = self.version_counter.saturating_sub(shard_era * MAX_LOST_VERSION_COUNT);
                 counter.min(MAX_IMPORTED_COUNTER).saturating_sub(MAX_SKIPPED_COUNTER)
             };
-            if shard_era > self.buckets.reconciled.value.shard_era {
-                self.clock.time.expire_lost_ids(context.median_clock.earliest_ms);
-            }
+            self.clock.time.expire_lost_ids(context.median_clock);
             self.enter_recovery_epoch(shard_era.max(catalog.era), epoch);
             let sequence = self.pipeline.open_proposal().0;
             self.buckets.reconciled = Sequenced {

@@ -31,6 +31,9 @@ pub(crate) struct ShardTime {
     /// Stored at the end of the machine state.
     #[serde(skip)]
     pub wall: WallTracking,
+    /// The time of a recovery, until [`ShardTime::expire_lost_ids`]. Stored after the extension of the machine state.
+    #[serde(skip)]
+    pub recovered_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -61,10 +64,14 @@ impl ShardTime {
         time_ms < self.horizon_ms || (start_ms..end_ms).contains(&time_ms)
     }
 
-    /// Expires every ID before `time_ms`, after a recovery. A lost quorum may have executed or fenced any of them.
-    pub fn expire_lost_ids(&mut self, time_ms: u64) {
-        self.wall.used_times.insert_times(&UsedTimes::UNKNOWN, time_ms);
-        self.horizon_ms = self.horizon_ms.max(time_ms);
+    /// Expires every ID from before a recovery, because the lost quorum may have executed or fenced any of them.
+    /// `median_clock` keeps a single clock that is ahead from expiring current IDs.
+    pub fn expire_lost_ids(&mut self, median_clock: MedianClock) {
+        let max_time_ms = if median_clock.earliest_ms > 0 { median_clock.earliest_ms } else { u64::MAX };
+        if let Some(time_ms) = self.recovered_at_ms.take().map(|time_ms| time_ms.min(max_time_ms)) {
+            self.wall.used_times.insert_times(&UsedTimes::UNKNOWN, time_ms);
+            self.horizon_ms = self.horizon_ms.max(time_ms);
+        }
     }
 
     /// Whether outcomes at or above `horizon_ms` may have been purged before the horizon moved back.

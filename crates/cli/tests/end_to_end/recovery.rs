@@ -201,19 +201,17 @@ fn put_during_recovery_that_loses_fence(step_count: usize) {
         cluster.restart_node(index);
     }
     let (key, content, condition) = ("key".into(), Default::default(), Condition::None);
-    let put = Operation::PutObject(PutObject { bucket: name, key, content, condition, request_id: None });
+    let put =
+        Operation::PutObject(PutObject { bucket: name.clone(), key, content, condition, request_id: None });
     let early_put = execute_later(put.clone());
     recover_every_shard(&cluster);
-    let result = runtime.block_on(early_put).unwrap().map_err(|error| error.code);
-    use ErrorCode::{NoSuchBucket, RequestAborted, RequestExpired};
-    assert!(
-        matches!(result, Err(NoSuchBucket | RequestAborted | RequestExpired)),
-        "the early put has {result:?}"
-    );
+    runtime.block_on(early_put).unwrap().expect_err("a put from before the recovery is acknowledged");
+    let get = cluster.connect_http(0).get_object(&name, "key").body;
+    assert!(["no_such_key", "no_such_bucket"].contains(&get_string(&get["error"]["code"]).as_str()), "{get}");
     // The recovery ends a deletion that the catalog has not decided.
     if step_count > 1 {
         let result = runtime.block_on(execute_later(put)).unwrap().map_err(|error| error.code);
-        assert_eq!(result, Err(NoSuchBucket), "the deletion has found the shard empty");
+        assert_eq!(result, Err(ErrorCode::NoSuchBucket), "the deletion has found the shard empty");
     }
 }
 
@@ -375,7 +373,7 @@ fn repeat_replacement(cluster: &mut DevCluster, addresses: [&str; 2], model: &mu
     assert_eq!(add_nodes(format!("b={} c={}", addresses[0], addresses[1])), [4, 5]);
     cluster.run_admin("decommission 2 3 6").expect_success();
     wait_until(|| {
-        let output = cluster.run_admin("verify");
+        let output = cluster.run_cli(&["--endpoint", &cluster.nodes[0].address, "admin", "verify"]);
         if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
     });
     model.check_keys(&cluster.connect_http(0));

@@ -139,6 +139,7 @@ fn supersede_lost_entries_and_deletion_attempts() {
 #[test]
 fn accept_no_request_id_from_before_the_recovery() {
     let mut controller = Controller::new(3);
+    controller.now.wall_ms = 1_000_000;
     let old_time_ms = controller.fetch_entry(build_create("kept", 1)).current.unwrap().created_at.0 - 60_000;
     recover_controller(&mut controller, EPOCH);
     confirm_shards(&mut controller, &build_map(3).shards);

@@ -24,6 +24,16 @@ fn build_added_rows(
     Ok(builder)
 }
 
+/// Dates the recovery by the latest clock in view, so that a slow one leaves no earlier request ID valid.
+fn recover_object_state(context: &ReplicaContext, machine_state: &[u8]) -> StorageResult<bytes::Bytes> {
+    let (monotonic_ms, peers) =
+        (context.now.monotonic.0 / 1_000_000, context.view.peers.iter().filter(|peer| peer.is_live));
+    let wall_ms = peers
+        .map(|peer| monotonic_ms.saturating_add_signed(peer.wall_offset_ms))
+        .fold(context.now.wall_ms, u64::max);
+    Ok(zonemeta_objects::recover_machine_state(machine_state, wall_ms)?.into())
+}
+
 impl Worker {
     pub(super) fn inspect_replica(&self, shard_id: ShardId) -> Result<Reply, Rejection> {
         let replica = self.shards.get(&shard_id).map(|shard| &shard.replica);
@@ -67,11 +77,13 @@ impl Worker {
         let replica = &mut shard.replica;
         replica.apply_surviving_entries(&mut self.context)?;
         let mut added_rows = build_added_rows(&self.context, replica, order)?;
-        let mut machine_state = replica.get_machine_state().clone();
-        if order.shard_id == ShardId::CONTROLLER {
-            zonemeta_controller::write_later_entries(&machine_state, &order.catalog_entries, &mut added_rows);
-            machine_state = zonemeta_controller::recover_machine_state(&machine_state, order.epoch)?.into();
-        }
+        let state = replica.get_machine_state();
+        let machine_state = if order.shard_id == ShardId::CONTROLLER {
+            zonemeta_controller::write_later_entries(state, &order.catalog_entries, &mut added_rows);
+            zonemeta_controller::recover_machine_state(state, order.epoch)?.into()
+        } else {
+            recover_object_state(&self.context, state)?
+        };
         let replicas = replica.write_recovered_replicas(&self.context, order, machine_state, added_rows)?;
         shard.close(&mut self.effect_buffer);
         Ok(Ok(self.start_recovered_replicas(replicas)))
@@ -111,6 +123,7 @@ impl Worker {
         let (context, local) = (&self.context, self.shards.get(&descriptor.id).map(|shard| &shard.replica));
         let machine_state =
             if order.is_empty { zonemeta_objects::build_state_without_rows().into() } else { machine_state };
+        let machine_state = recover_object_state(context, &machine_state)?;
         let mut builder = WriteBatchBuilder::default();
         // Rows from before the split lack those that it adds for the child.
         if local.is_none_or(|replica| replica.get_applied_index() == 0) {
