@@ -69,6 +69,7 @@ fn decode_marker(bytes: &[u8]) -> Option<(u64, MarkerState)> {
 impl BootMarker {
     /// `path` must be in memory that a reboot erases, and no other process may use it.
     pub fn open(fs: &dyn FileSystem, path: &Path) -> io::Result<BootMarker> {
+        path.parent().map_or(Ok(()), |directory| fs.create_directory(directory))?;
         let file = Some(fs.open_file(path)?).into();
         let (stored_sequence, state) = decode_marker(&fs.read_file(path)?).unwrap_or_default();
         Ok(BootMarker { stored_sequence, state: state.into(), file })
