@@ -188,8 +188,9 @@ class Cluster:
 
     async def run_admin_command(self, *arguments: str) -> str:
         """Repeats the command after `retry_later` and `outcome_unknown`, and returns its output."""
+        inventory_path = str(self.directory / "cluster" / "inventory.toml")
         for _ in range(MAX_COMMAND_ATTEMPTS):
-            exit_status, output = await self.run_command("--json", "admin", *arguments)
+            exit_status, output = await self.run_command("--json", "--inventory", inventory_path, "admin", *arguments)
             if exit_status not in RETRYABLE_EXIT_STATUSES:
                 break
             await asyncio.sleep(0.5)

@@ -17,7 +17,7 @@ pub struct SalvageSource {
     pub salvage: Salvage,
     pub cluster_id: Option<ClusterId>,
     pub catalog: Vec<CatalogEntry>,
-    /// Each describes a file that could not be read to its end.
+    /// Limits of the result that the report does not count.
     pub problems: Vec<String>,
     _lock: Option<File>,
 }
@@ -38,6 +38,7 @@ impl SalvageSource {
                 "the file of a superseded replica does not show which writes committed; pass --include-unconfirmed"
             );
             (data_directory, lock) = (path.with_file_name(".."), None);
+            problems.push("the file may end with writes that never committed; they are not counted".into());
             salvage = open_superseded_file(&path, &mut problems)?;
         }
         let catalog = Disk::read_catalog_entries(&OsFileSystem, &data_directory)

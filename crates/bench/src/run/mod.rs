@@ -71,7 +71,7 @@ pub fn run_on_testbed(
     let mut report = start_report(plan)?;
     let spare_node_count = plan.workload.count_added_nodes(plan.node_count);
     let node_count = plan.node_count + spare_node_count;
-    let credentials = arguments.tls.then(|| generate_credentials(node_count)).transpose()?;
+    let credentials = arguments.tls.then(|| generate_credentials(&program, node_count)).transpose()?;
     let generated_directory = credentials.as_ref().map(|directory| directory.path().to_owned());
     let settings = TestbedSettings {
         program,
@@ -125,7 +125,7 @@ pub fn run_on_testbed(
 }
 
 /// Returns a directory with the files of `zonemeta admin init`.
-fn generate_credentials(node_count: usize) -> Result<TempDir> {
+fn generate_credentials(program: &Path, node_count: usize) -> Result<TempDir> {
     let directory = tempfile::tempdir()?;
     let hosts = ["a", "b", "c"].iter().cycle().zip(1..=node_count).map(|(&zone, node_id)| HostSpec {
         host: format!("127.0.0.{node_id}"),
@@ -133,7 +133,22 @@ fn generate_credentials(node_count: usize) -> Result<TempDir> {
         port: 7400,
         http_port: 7401,
     });
-    generate_cluster_with_id(&Vec::from_iter(hosts), directory.path(), cluster::CLUSTER_ID)?;
+    let build_command = || std::process::Command::new(program);
+    if build_command().args(["admin", "bootstrap", "--help"]).output()?.status.success() {
+        generate_cluster_with_id(&Vec::from_iter(hosts), directory.path(), cluster::CLUSTER_ID)?;
+    } else {
+        // The nodes of an earlier release choose the cluster's ID, so their certificates must name none.
+        let output = build_command()
+            .args(["admin", "init", "--output-dir"])
+            .arg(directory.path())
+            .args(hosts.map(|HostSpec { zone, host, .. }| format!("{zone}={host}")))
+            .output()?;
+        ensure!(
+            output.status.success(),
+            "zonemeta admin init failed: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+    }
     Ok(directory)
 }
 
