@@ -1,5 +1,7 @@
 # The survivor of an earlier recovery erased a later one
 
+This describes release 0.3.0. [Fences on two whole zones](recovery-fences.md) have since replaced its waits and clocks.
+
 **Found by** an independent model-run review of the recovery's fixes. 0.2.0 has the bug too.
 
 ## How it showed

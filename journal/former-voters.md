@@ -1,5 +1,7 @@
 # Former voters served a recovered shard
 
+This describes release 0.3.0. [Fences on two whole zones](recovery-fences.md) have since replaced its waits and clocks.
+
 **Found by** the model that built `admin recover`, which documented three cases. An independent model-run test of faults added the
 fourth: the fence measures a node's absence with a clock, and a hypervisor's pause stops that clock.
 

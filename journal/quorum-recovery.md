@@ -1,5 +1,7 @@
 # Recovering a lost quorum
 
+This describes release 0.3.0. [Fences on two whole zones](recovery-fences.md) have since replaced its waits and clocks.
+
 ## Problem
 
 With two of three voters gone for good, a shard stops, and so it should: the survivor may lack acknowledged writes. The operator needs a way to accept that loss. It must not add a second failure: a commit in one zone, a reused version, or two groups that serve one range.

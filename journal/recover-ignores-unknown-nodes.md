@@ -1,5 +1,7 @@
 # `admin recover` erased shards that had a quorum on nodes which it did not know
 
+This describes release 0.3.0. [Fences on two whole zones](recovery-fences.md) have since replaced its waits and clocks.
+
 **Found by** a model-run check of [a related bug](recover-with-old-registry.md), on seven processes, in two of three runs.
 
 - **Symptom.** Nodes were added while one voter of the controller was down. The controller then lost its quorum. That voter was started, and the command ran within a second.

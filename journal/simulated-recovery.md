@@ -33,4 +33,4 @@ Configurations are now ordered by era first. The test is `prefer_recovered_confi
 
 ## Not simulated
 
-Other faults during the recovery, a second recovery in one run, and [former voters that no protocol can stop](former-voters.md).
+Other faults during the recovery, and a second loss of a quorum in one run.
