@@ -60,6 +60,12 @@ The target needs its epoch recorded as well. Requiring its inventory would break
 
 A file without a header is written by hand. Its `version_floor` takes an epoch, but a high `version` is refused: one wrong digit would use up most epochs for good.
 
+## Checks
+
+- The simulator advances epochs and draws floors at their limit, also during the lag before a lost quorum. It finds a recovery that ignores the inventory at seed 24, and one that keeps its bucket IDs at seed 16.
+- Three real processes ran 0.3.0 with a floor of 2^50, were recovered by it, replaced one by one, and recovered again at cluster version 6. A client of 0.3.0 saw that bucket's versions at 32.0, 32.56 and 35.0 times 2^45.
+- Two tests first passed with the shard's entry into the epoch removed: the old offsets of era 1,026 were high enough by accident. They now require the exact version.
+
 ## Costs
 
 - All buckets of a shard share the jump to a floor or an import. [The first design](versions.md) rejected that because one request could exhaust the counter; now it can use half of one epoch.
