@@ -56,3 +56,11 @@ second cluster under the same CA, which no node of this release founds by itself
 0.3.0 ignores the extra DNS name, but refuses unknown fields in `node.toml`. So the certificate alone suffices, and `admin add-node` writes `cluster_id` only at cluster version 7.
 
 **Wrong guess.** The first harness kept the test that *isolates* one node and expects no cluster. It failed: the operator's requests do not use the links between nodes. The test now powers that node off.
+
+The benchmark at first wrote certificates with an ID for every server. Nodes of 0.3.0 then chose another ID, and the client refused them, as it should. It now uses such a server's own `admin init`.
+
+## Checks
+
+- On real processes with TLS: a cluster of 0.3.0 was upgraded node by node, had a node wiped, was rolled back, got its inventory, renewed certificates and a fourth node under 0.3.0, and was upgraded to version 7.
+  The command lines of both releases wrote after each step, and all 28 records were listed.
+- With the comparison of certificates, both comparisons of disk IDs, the joiner's comparison of cluster IDs, the strict majority and the check for an outdated inventory disabled in one build, their eight tests failed.

@@ -32,3 +32,8 @@ A corrupt log still abandons the disk: it may have lost a vote or an acknowledge
 - Without both manifest files it reads only the log. Nothing else says which tables are current.
 
 The header marks the file, and `import` refuses it without `--accept-outdated`.
+
+## Checks
+
+Without the fallback to the copies, `restore_either_manifest_file_from_the_other` and `repair_two_damaged_voters_from_a_disk_with_one_corrupt_identity_file` fail.
+On three real processes, a write that `admin recover` had lost was salvaged from the `superseded/` file of a returned voter.
