@@ -56,6 +56,7 @@ impl Worker {
         self.log.record_restatement(self.context.log_buffer.len() - start_offset);
         if is_first_part {
             self.restate_suspensions();
+            self.write_fences();
         }
         self.write_witnesses();
     }

@@ -172,9 +172,9 @@ impl Worker {
         }
     }
 
-    /// Call once per checkpoint too.
+    /// Call once per checkpoint too. That can precede the first tick.
     pub(super) fn write_fences(&mut self) {
-        if self.recovery.logged_count != 0 {
+        if self.index == 0 && self.context.recovery.fences.count_fences() != 0 {
             let fences = RecoveryFences::clone(&self.context.recovery.fences);
             self.context.append_log_record(&LogRecord::RecoveryFences(Tagged(fences)));
         }

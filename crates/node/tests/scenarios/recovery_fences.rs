@@ -126,11 +126,12 @@ fn serve_nothing_from_former_voters_that_restart_with_their_arbiters() {
     }
 }
 
-/// The third voter never learns of the fence, and every other node restarts after a checkpoint.
+/// The third voter never learns of the fence, and every other node restarts after releasing the fence's log segment.
 #[test]
 fn keep_shard_stopped_until_a_later_command_recovers_it() {
     let (mut cluster, [leader, successor, third]) = Cluster::start_with(0, |settings| {
-        (settings.worker_count, settings.checkpoint_bytes) = (2, 1 << 10);
+        (settings.worker_count, settings.checkpoint_bytes, settings.log.segment_bytes) =
+            (2, 1 << 10, 8 << 10);
     });
     cluster.put_values(SHARD, 5, 1);
     cluster.network.hold_packets(move |header| header.kind == Kind::Fence && header.to == third);
