@@ -18,6 +18,12 @@ pub struct RecoveryInventory {
     pub retired_ids: BTreeSet<NodeId>,
 }
 
+fn has_empty_restart(decisions: &[ShardDecision]) -> bool {
+    decisions
+        .iter()
+        .any(|(_, decision)| matches!(decision, Ok(RecoveryDecision::Recover(plan)) if plan.is_empty))
+}
+
 impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C> {
     /// Returns the nodes that have not answered, and that may have replicas.
     pub fn list_silent_nodes<'a>(&'a self, inventory: &'a RecoveryInventory) -> BTreeSet<(&'a str, NodeId)> {
@@ -31,7 +37,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
     }
 
     /// Returns the fence for the shards that `decisions` recover, or `None` if there are none. Fails if silent nodes may
-    /// form a quorum. `command_id` must be random.
+    /// form a quorum, or have the rows of a shard that restarts empty. `command_id` must be random.
     pub fn build_fence(
         &self,
         inventory: &RecoveryInventory,
@@ -60,6 +66,13 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
                  Start them, replace them by empty nodes at the same addresses, or name those that will never run again \
                  with --destroyed-node. If an empty node waits to be admitted, use --announce-node",
                 zones.join(" and ")
+            ));
+        }
+        if !zones.is_empty() && has_empty_restart(decisions) {
+            return Err(format!(
+                "nodes {} do not answer, and may have the shard's only rows; a restart without objects needs every node. \
+                 Start them, with empty disks if necessary, or name those that will never run again with --destroyed-node",
+                zones[0]
             ));
         }
         let used_epoch = RecoveryEpoch::find_latest_recovery(&self.map).unwrap_or_default();
@@ -98,8 +111,12 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             planner.map.iter_groups().partition(|shard| fence.covers_shard(shard.id, &shard.range.start));
         let stopped_ids = BTreeSet::from_iter(stopped.iter().map(|shard| shard.id));
         planner.served_shards.extend(others.iter().map(|shard| (shard.id, shard.get_era())));
+        let final_decisions = planner.plan_shards(shard_id).await;
+        if has_empty_restart(&final_decisions) && !has_empty_restart(&decisions) {
+            return Err("the shard's survivor has lost its rows since the first inspection".into());
+        }
         decisions.retain(|(id, _)| !stopped_ids.contains(id));
-        decisions.splice(..0, planner.plan_shards(shard_id).await);
+        decisions.splice(..0, final_decisions);
         Ok(decisions)
     }
 }

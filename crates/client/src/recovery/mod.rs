@@ -345,19 +345,12 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         Ok(RecoveryDecision::Recover(plan))
     }
 
-    /// Plans the restart without rows of an object shard, if every registered node confirms that it has none.
+    /// Plans the restart without rows of an object shard, if every answering node confirms that it has none.
+    /// [`Self::build_fence`] accounts for the others.
     async fn plan_empty_shard(&self, shard_id: ShardId) -> Result<RecoveryDecision, String> {
         // The nodes and the era of a shard of generation 0 are unknown.
         let descriptor = self.map.shards.iter().find(|shard| shard.id == shard_id && shard.generation > 0);
         let Some(descriptor) = descriptor else { return Ok(RecoveryDecision::NoSurvivor) };
-        if let Some(node) = self.map.nodes.iter().find(|node| !self.node_ids.contains(&node.id)) {
-            return Err(format!(
-                "no reachable node has a complete replica, and node {} does not answer; a restart without objects needs \
-                 every node that a running node knows, also if the controller has lost its registration. Start it at {:?}, \
-                 with an empty disk if necessary",
-                node.id, node.address
-            ));
-        }
         let query = Box::new(OldRowsOrder {
             descriptor: descriptor.clone(),
             other_voters: None,
@@ -634,6 +627,38 @@ mod tests {
         let fence = build_fence(&[1, 2, 3], &[4]).unwrap().unwrap();
         assert_eq!((fence.epoch, &fence.destroyed_nodes), (RecoveryEpoch(7), &[NodeId(4)].into()));
         assert_eq!((fence.has_controller, fence.ranges), (false, vec![build_descriptor(1, 1, None).range]));
+    }
+
+    #[test]
+    fn restart_shard_without_rows_only_if_every_silent_node_is_destroyed() {
+        let build_node = |id| NodeInfo { id: NodeId(id), zone: (id % 3).to_string(), address: String::new() };
+        let map = ClusterMap {
+            nodes: (1..=4).map(build_node).collect(),
+            shards: vec![build_descriptor(1, 1, None)],
+            ..Default::default()
+        };
+        let call_node = async |_, body| {
+            Ok(match body {
+                RequestBody::GetRecoveryState => Reply::RecoveryState(Box::default()),
+                RequestBody::GetMap { .. } => Reply::Map(map.clone().into()),
+                RequestBody::InspectReplica { .. } => Reply::Inspection(Box::default()),
+                RequestBody::RecoverOldRows(_) => Reply::Done,
+                _ => Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers: Box::default() },
+            })
+        };
+        let planner = RecoveryPlanner::inspect_cluster(call_node, [1, 2, 3].map(NodeId).into());
+        let planner = planner.now_or_never().unwrap().unwrap();
+        let decisions = planner.plan_shards(Some(ShardId(1))).now_or_never().unwrap();
+        // Only the inventory has node 7.
+        for (retired_ids, is_accepted) in [(&[4][..], false), (&[7], false), (&[4, 7], true)] {
+            let inventory = RecoveryInventory {
+                nodes: [1, 2, 3, 4, 7].map(build_node).into(),
+                retired_ids: retired_ids.iter().copied().map(NodeId).collect(),
+                ..Default::default()
+            };
+            let result = planner.build_fence(&inventory, &decisions, 1).map(|fence| fence.is_some());
+            assert_eq!(result.clone().ok(), is_accepted.then_some(true), "{retired_ids:?}: {result:?}");
+        }
     }
 
     #[test]
