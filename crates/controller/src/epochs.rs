@@ -53,7 +53,19 @@ impl ControlMachine {
         }
     }
 
+    /// The fence of a recovery raises the version of the nodes. `admin upgrade` cannot follow while a lost one is registered.
+    fn adopt_version_of_recovery(&mut self) {
+        let version = Feature::RecoveryEpochs.get_min_version();
+        if self.cluster_version < version
+            && RecoveryEpoch::find_latest_recovery(self.topology.get_map()).is_some()
+        {
+            self.cluster_version = version;
+            self.write_row(crate::rows::encode_cluster_version(version));
+        }
+    }
+
     pub(crate) fn tick_epochs(&mut self, context: &mut MachineContext<'_>) {
+        self.adopt_version_of_recovery();
         self.send_epoch(context);
         self.follow_epoch(context);
     }

@@ -151,6 +151,20 @@ fn enter_the_epoch_of_a_recovered_shard() {
 }
 
 #[test]
+fn raise_the_cluster_version_after_the_recovery_of_a_shard() {
+    let mut controller = start_controller(6, 0);
+    controller.node_version = 7;
+    let recovered = ShardDescriptor {
+        generation: RecoveryEpoch(5).get_era() << ERA_SHIFT,
+        ..build_map(3).shards[0].clone()
+    };
+    controller.execute_request(build_report(&recovered, None)).unwrap();
+    controller.call_machine(zonemeta_replication::StateMachine::handle_tick).unwrap();
+    let status = controller.change_cluster(zonemeta_protocol::ClusterChange::Configure(Default::default()));
+    assert_eq!(status.unwrap().cluster_version, 7);
+}
+
+#[test]
 fn skip_versions_after_a_recovery_by_the_previous_release_as_it_does() {
     let mut controller = start_controller(6, HIGH_FLOOR);
     let counter = CONTROLLER_COUNTS_PER_ERA + 100;
