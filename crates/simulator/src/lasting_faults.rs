@@ -179,22 +179,37 @@ impl World {
             self.fail_nodes(&nodes, faults);
             self.wait_for_repair(faults)?;
             if self.random.draw_bool(0.3) {
-                self.restart_healthy_nodes(faults);
+                self.restart_healthy_nodes(faults)?;
                 self.wait_for_repair(faults)?;
             }
         }
         Ok(())
     }
 
-    fn restart_healthy_nodes(&mut self, faults: &LastingFaults) {
+    /// Only nodes that lose power together get a waiver, and only of the failed nodes that a status names.
+    fn restart_healthy_nodes(&mut self, faults: &LastingFaults) -> CheckResult {
         tracing::info!("FAULT lasting_fault_with_restart");
         self.faults.add_count("lasting_fault_with_restart", 1);
+        let mut reboot_count = 0;
         for &node in &faults.healthy_nodes {
             if self.random.draw_bool(0.5) {
                 let restart_time = self.get_time() + self.random.draw_log_uniform(MILLISECOND..=2 * SECOND);
                 self.kill_process(node, StopKind::PowerLoss, restart_time);
+                reboot_count += 1;
             }
         }
+        if reboot_count > 1 {
+            self.run_until(self.get_time() + 4 * SECOND, |_| false)?;
+            let replicas =
+                self.list_replicas().into_values().flatten().filter(|(id, _)| faults.is_healthy(*id));
+            let awaited_ids =
+                std::collections::BTreeSet::from_iter(replicas.flat_map(|(_, status)| status.awaited_nodes));
+            for node_id in awaited_ids.into_iter().filter(|&id| !faults.is_healthy(id)) {
+                self.activity.add_count("waivers_after_lasting_fault", 1);
+                self.waive_node(get_node_index(node_id));
+            }
+        }
+        Ok(())
     }
 
     fn fail_nodes(&mut self, nodes: &[usize], faults: &mut LastingFaults) {

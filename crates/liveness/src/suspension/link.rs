@@ -124,6 +124,13 @@ impl Link {
         }
     }
 
+    /// Makes the link renew the suspension at once if `node_id` is an arbiter.
+    pub fn record_restart(&mut self, now: MonotonicTime, node_id: NodeId) {
+        if self.suspension.arbiters.contains(&node_id) {
+            self.send_at = now;
+        }
+    }
+
     /// A node that is down may answer queries, but cannot hold a suspension. A waived one would not have to revoke it.
     pub fn discard_candidates(&mut self, is_unsuitable: impl Fn(NodeId) -> bool) {
         self.verdicts.retain(|id, _| self.suspension.arbiters.contains(id) || !is_unsuitable(*id));

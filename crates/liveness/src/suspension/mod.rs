@@ -163,6 +163,8 @@ pub struct Suspensions {
     /// The peers whose links were suspended at the start, and that have had no contact since.
     restored_peers: BTreeSet<NodeId>,
     heard_at: BTreeMap<NodeId, MonotonicTime>,
+    /// The nonce of each node's latest contact.
+    contact_nonces: BTreeMap<NodeId, u64>,
     drained_workers: BTreeSet<usize>,
     departure: Option<Departure>,
     /// The nonce of each peer that is about to stop, and the time of its latest announcement.
@@ -188,6 +190,7 @@ impl Suspensions {
             restored_peers: stored.local.iter().map(|suspension| suspension.key.peer_id).collect(),
             links: stored.local.into_iter().map(restore_link).collect(),
             heard_at: BTreeMap::new(),
+            contact_nonces: BTreeMap::new(),
             drained_workers: BTreeSet::new(),
             departure: None,
             departing_peers: BTreeMap::new(),
@@ -222,6 +225,9 @@ impl Suspensions {
         }
         self.departing_peers.remove(&peer_id);
         self.heard_at.insert(peer_id, now);
+        if self.contact_nonces.insert(peer_id, nonce).is_some_and(|previous| previous != nonce) {
+            self.links.iter_mut().for_each(|link| link.record_restart(now, peer_id));
+        }
         self.waived_nodes.remove(&peer_id);
         self.restored_peers.remove(&peer_id);
         for link in self.links.iter_mut().filter(|link| link.suspension.key.peer_id == peer_id) {

@@ -30,6 +30,8 @@ struct Audit {
     suspension: Suspension,
     /// Whether an earlier process began the suspension, so that a copy of this directory can have relied on it.
     is_inherited: bool,
+    /// The number of the local incarnation that ended the suspension.
+    end_number: Option<u64>,
     reporters: BTreeSet<NodeId>,
     /// The deadline and the time of the next request, once the link no longer has the suspension.
     #[serde(skip)]
@@ -40,6 +42,7 @@ struct Audit {
 #[derive(Default, Serialize, Deserialize)]
 pub struct ObservedStarts {
     /// Oldest first. A list lacks no incarnation that has passed a rollback check with this node since its first entry.
+    /// Until an ended suspension has passed its audit, its ID stands for the unknown incarnations that may have used it.
     starts: BTreeMap<NodeId, Vec<ObservedStart>>,
     audits: BTreeMap<SuspensionKey, Audit>,
     /// By peer: a copy of this directory may have done without that peer before the local incarnation with this number.
@@ -54,7 +57,7 @@ impl ObservedStarts {
     /// `history` ends with the new incarnation.
     pub fn record_local_start(&mut self, history: DiskHistory) {
         self.history = history;
-        self.audits.values_mut().for_each(|audit| audit.is_inherited = true);
+        self.audits.values_mut().for_each(|audit| audit.is_inherited |= audit.end_number.is_none());
     }
 
     pub fn get_local_number(&self) -> u64 {
@@ -110,12 +113,18 @@ impl ObservedStarts {
             self.audits.entry(suspension.key).or_insert_with(|| Audit {
                 suspension: suspension.clone(),
                 is_inherited: false,
+                end_number: None,
                 reporters: BTreeSet::new(),
                 timers: None,
             });
         }
-        let mut failed_keys = Vec::new();
+        let (local_number, mut ended_keys, mut failed_keys) =
+            (self.get_local_number(), Vec::new(), Vec::new());
         for (&key, audit) in self.audits.iter_mut().filter(|(key, _)| !suspended_keys.contains(key)) {
+            if audit.end_number.is_none() {
+                audit.end_number = Some(local_number);
+                ended_keys.push(key);
+            }
             let (deadline, send_at) = audit.timers.get_or_insert((now + AUDIT_TIMEOUT, now));
             if !may_send || now >= *deadline {
                 failed_keys.push(key);
@@ -126,41 +135,51 @@ impl ObservedStarts {
                 }
             }
         }
-        let has_changed = self.audits.len() > previous_count || !failed_keys.is_empty();
+        let has_changed = self.audits.len() > previous_count || ended_keys.len() + failed_keys.len() > 0;
+        ended_keys.into_iter().for_each(|key| _ = self.append_start(now, key.peer_id, key.id));
         for key in failed_keys {
-            self.starts.remove(&key.peer_id);
-            self.changed_at.insert(key.peer_id, now);
-            if self.audits.remove(&key).is_some_and(|audit| audit.is_inherited) {
-                self.bypass_numbers.insert(key.peer_id, self.get_local_number());
-            }
+            self.record_bypass(key);
+            self.audits.remove(&key);
         }
         has_changed
+    }
+
+    /// Call if a copy of this directory may have relied on the ended suspension `key`.
+    fn record_bypass(&mut self, key: SuspensionKey) {
+        if let Audit { is_inherited: true, end_number: Some(end_number), .. } = self.audits[&key] {
+            let number = self.bypass_numbers.entry(key.peer_id).or_default();
+            *number = end_number.max(*number);
+        }
     }
 
     /// Call with each arbitration message. Returns whether the stored state has changed.
     pub fn handle_message(&mut self, now: MonotonicTime, from: NodeId, message: &ArbitrationMessage) -> bool {
         let ArbitrationMessage { key, body: Body::AuditReport(askers), .. } = message else { return false };
-        let Some(audit) = self.audits.get_mut(key) else { return false };
+        let Some(audit) = self.audits.get_mut(key).filter(|audit| audit.end_number.is_some()) else {
+            return false;
+        };
         audit.reporters.insert(from);
-        let is_inherited = audit.is_inherited;
-        if audit.reporters.len() >= audit.suspension.get_revocation_quorum() {
-            self.audits.remove(key);
-        }
+        let has_passed = audit.reporters.len() >= audit.suspension.get_revocation_quorum();
         for &(node_id, nonce) in askers {
             if node_id == key.peer_id {
                 self.append_start(now, node_id, nonce);
-            } else if is_inherited && self.history.find_number(nonce).is_none() {
-                self.bypass_numbers.insert(key.peer_id, self.get_local_number());
+            } else if self.history.find_number(nonce).is_none() {
+                self.record_bypass(*key);
             }
+        }
+        if has_passed {
+            self.audits.remove(key);
+            self.starts.entry(key.peer_id).or_default().retain(|start| start.nonce != key.id);
         }
         true
     }
 
     /// Returns the incarnations of `peer_id`, from the first that a local incarnation numbered `min_number` or higher saw
-    /// running. Returns none while a suspension of the link awaits its audit.
+    /// running. Returns none while the link is suspended.
     pub fn list_starts(&self, peer_id: NodeId, min_number: u64) -> Vec<ObservedStart> {
-        let is_audited = self.audits.keys().all(|key| key.peer_id != peer_id);
-        let starts = self.starts.get(&peer_id).filter(|_| is_audited).into_iter().flatten();
+        let has_resumed =
+            self.audits.iter().all(|(key, audit)| key.peer_id != peer_id || audit.end_number.is_some());
+        let starts = self.starts.get(&peer_id).filter(|_| has_resumed).into_iter().flatten();
         starts.copied().skip_while(|start| start.observer_number < min_number).collect()
     }
 
@@ -171,6 +190,10 @@ impl ObservedStarts {
             starts.iter().rev().map_while(|start| Some((start, self.history.find_number(start.nonce)?)));
         local_starts.any(|(start, start_number)| start.observer_number > 0 && start_number <= number)
             && self.bypass_numbers.get(&peer_id).is_none_or(|&bypass_number| bypass_number <= number)
-            && !self.audits.iter().any(|(key, audit)| key.peer_id == peer_id && audit.is_inherited)
+            && !self.audits.iter().any(|(key, audit)| {
+                key.peer_id == peer_id
+                    && audit.is_inherited
+                    && audit.end_number.is_none_or(|end| end > number)
+            })
     }
 }

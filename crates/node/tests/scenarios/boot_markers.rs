@@ -6,7 +6,7 @@ use zonemeta_protocol::NodeId;
 
 use crate::harness::*;
 use crate::standbys::{Outage, assert_writable_within, start_with_standbys};
-use crate::waits::{power_off_nodes, start_six_nodes};
+use crate::waits::{assert_wait_until_waiver, power_off_nodes, start_six_nodes};
 use crate::zone_rollbacks::assert_wait_for_partner;
 
 fn restart_processes(cluster: &mut Cluster, node_ids: &[NodeId], downtime: Duration) {
@@ -52,9 +52,9 @@ fn serve_after_all_surviving_processes_restart_repeatedly() {
     }
 }
 
-/// The third voter loses the state that the lost one had delegated.
+/// The third voter loses the state that the lost one had delegated, and no voter can vouch for its own directory.
 #[test]
-fn serve_when_third_process_restarts_before_stopped_one_returns() {
+fn wait_when_third_process_restarts_before_stopped_one_returns() {
     let (mut cluster, [lost, stopped, third], spares) = start_six_nodes();
     cluster[stopped].kill_process();
     cluster.run_for(4 * SECOND);
@@ -63,7 +63,7 @@ fn serve_when_third_process_restarts_before_stopped_one_returns() {
     restart_processes(&mut cluster, &[third], SECOND);
     cluster.run_for(2 * SECOND);
     cluster[stopped].power_on();
-    assert_writable_within(&mut cluster, 2 * SECOND, 2);
+    assert_wait_until_waiver(&mut cluster, vec![lost]);
 }
 
 #[test]
@@ -75,16 +75,19 @@ fn serve_child_of_split_that_stopped_process_missed() {
     power_off_nodes(&mut cluster, &[lost, spares[0]]);
     cluster[stopped].power_on();
     cluster.put_value(CHILD, UPPER_KEY, 2);
-    assert_writable_within(&mut cluster, SECOND, 2);
+    cluster.assert_acknowledged_values();
 }
 
 #[test]
-fn serve_when_processes_restart_just_after_second_failure() {
-    let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|_| ());
-    cluster[follower].power_off();
-    assert_writable_within(&mut cluster, 2 * SECOND, 2);
-    restart_processes(&mut cluster, &[leader, standbys[0], standbys[1]], STEP);
-    assert_writable_within(&mut cluster, 2 * SECOND, 3);
+fn serve_when_any_process_restarts_just_after_second_failure() {
+    for index in 0..3 {
+        let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|_| ());
+        cluster[follower].power_off();
+        assert_writable_within(&mut cluster, 2 * SECOND, 2);
+        restart_processes(&mut cluster, &[[leader, standbys[0], standbys[1]][index]], STEP);
+        cluster.run_for(SECOND);
+        assert_writable_within(&mut cluster, 2 * SECOND, 3);
+    }
 }
 
 /// The copy is from the latest process, or from the one before it.
@@ -96,6 +99,7 @@ fn keep_write_when_disk_is_restored_without_a_reboot() {
         let old_disk = cluster[restored].disk.copy_image();
         if has_restarted {
             restart_processes(&mut cluster, &[restored], STEP);
+            cluster.run_for(SECOND);
         }
         cluster.put_value(SHARD, LOWER_KEY, 2);
         cluster[partner].power_off();
@@ -110,6 +114,7 @@ fn keep_write_when_disk_is_restored_without_a_reboot() {
 fn commit_on_other_host(cluster: &mut Cluster, moved: NodeId, partner: NodeId) {
     let first_host = (cluster[moved].disk.copy_image(), cluster[moved].runtime_fs.clone());
     cluster[moved].cycle_power();
+    cluster.run_for(2 * SECOND);
     cluster.put_value(SHARD, LOWER_KEY, 2);
     power_off_nodes(cluster, &[partner, moved]);
     cluster.run_for(10 * STEP);

@@ -347,11 +347,9 @@ fn use_no_coverage_of_standby_that_is_rolled_back_across_a_promotion_on_its_node
     let start = cluster.time;
     // The target was the leader's arbiter. Only the leader gets waivers, so that it asks the standby for its vote.
     cluster.run_for(2 * SECOND);
-    for node_id in cluster.list_node_ids() {
-        if cluster[node_id].is_stopped() {
-            cluster.send_waiver(leader, node_id).unwrap();
-        }
-    }
+    let stopped_ids =
+        Vec::from_iter(cluster.list_node_ids().into_iter().filter(|&id| cluster[id].is_stopped()));
+    stopped_ids.iter().for_each(|&node_id| _ = cluster.send_waiver(leader, node_id).unwrap());
     cluster.run_for(5 * SECOND);
     assert!(
         !cluster
@@ -368,7 +366,7 @@ fn use_no_coverage_of_standby_that_is_rolled_back_across_a_promotion_on_its_node
     assert_eq!(responses.len(), 0);
     assert!(!is_joint(&cluster, leader));
     assert_eq!(cluster.find_replica(leader, SHARD).unwrap().awaited_nodes, [follower]);
-    cluster[follower].power_on();
+    stopped_ids.into_iter().for_each(|node_id| cluster[node_id].power_on());
     assert_eq!(cluster.get_value(SHARD, "key"), Some(3));
     wait_for_move(&mut cluster, SHARD, follower, target);
     cluster.assert_acknowledged_values();

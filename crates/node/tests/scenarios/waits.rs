@@ -32,10 +32,12 @@ fn list_running_nodes(cluster: &Cluster) -> Vec<NodeId> {
 pub fn list_awaited_nodes(cluster: &mut Cluster, shard_id: ShardId) -> Vec<NodeId> {
     let mut awaited_ids = Vec::new();
     for node_id in list_running_nodes(cluster) {
-        let reply = cluster.call_worker(node_id, RequestBody::GetReplicas { worker_index: 0 });
-        let Ok(Reply::Replicas { replicas, worker_count: 1, .. }) = reply else { panic!("{reply:?}") };
-        let replicas = replicas.into_iter().filter(|replica| replica.shard_id == shard_id);
-        awaited_ids.extend(replicas.flat_map(|replica| replica.awaited_nodes));
+        for worker_index in 0..cluster[node_id].settings.worker_count as _ {
+            let reply = cluster.call_worker(node_id, RequestBody::GetReplicas { worker_index });
+            let Ok(Reply::Replicas { replicas, .. }) = reply else { panic!("{reply:?}") };
+            let replicas = replicas.into_iter().filter(|replica| replica.shard_id == shard_id);
+            awaited_ids.extend(replicas.flat_map(|replica| replica.awaited_nodes));
+        }
     }
     awaited_ids.sort();
     awaited_ids.dedup();

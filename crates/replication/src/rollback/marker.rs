@@ -20,7 +20,7 @@ use crate::membership::Membership;
 use crate::{Replica, ReplicaContext, Standbys};
 
 /// Seeds the checksum, so a marker of another format counts as absent.
-const FORMAT_VERSION: u64 = 1;
+const FORMAT_VERSION: u64 = 2;
 /// The file holds the log's sequence, then the checksum of the encoded [`MarkerState`], and then that state.
 const CHECKSUM_OFFSET: u64 = size_of::<u64>() as u64;
 
@@ -34,6 +34,8 @@ struct MarkedReplica {
     range: PositionRange,
     /// A committed one.
     membership: Membership,
+    /// The entry from before `range` last shrank. It covers the children that are not current yet.
+    before_split: Option<Box<MarkedReplica>>,
 }
 
 /// Current replicas, for [`BootMarker::record_replicas`].
@@ -118,7 +120,12 @@ impl BootMarker {
             return;
         }
         let mut state = self.lock_state();
-        for ((shard_id, replica_id), marked) in update.0 {
+        for ((shard_id, replica_id), mut marked) in update.0 {
+            if let Some(mut previous) = state.replicas.remove(&(shard_id, replica_id)) {
+                let earlier = previous.before_split.take();
+                marked.before_split =
+                    if previous.range == marked.range { earlier } else { Some(previous.into()) };
+            }
             state
                 .replicas
                 .retain(|key, _| (key.0, key.1.is_standby()) != (shard_id, replica_id.is_standby()));
@@ -153,7 +160,10 @@ impl BootMarker {
             return false;
         };
         let MarkerState { replicas, starts, .. } = &*self.lock_state();
-        let mut covering = replicas.iter().filter(|&(marked_key, marked)| {
+        let entries = replicas.iter().flat_map(|(key, marked)| {
+            marked.before_split.as_deref().into_iter().chain([marked]).map(move |marked| (key, marked))
+        });
+        let mut covering = entries.filter(|&(marked_key, marked)| {
             *marked_key == key || marked_key.1 == key.1 && is_split_from(range, &marked.range)
         });
         covering.any(|(_, marked)| {
@@ -209,7 +219,10 @@ impl ReplicaContext {
             if marked.is_none_or(|marked| marked.membership != *membership) {
                 let first_number = state.get_first_number(key, self.rollback.is_intact(key));
                 let (range, membership) = (compute_range(), membership.clone());
-                update.0.push((key, MarkedReplica { last_number, first_number, range, membership }));
+                update.0.push((
+                    key,
+                    MarkedReplica { last_number, first_number, range, membership, before_split: None },
+                ));
             }
         };
         for replica in replicas.filter(|replica| replica.is_current(self)) {
