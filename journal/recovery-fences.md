@@ -86,3 +86,15 @@ question to each peer after a start remains. The detection of pauses, the pollin
 - A command that is killed after its fence leaves its shards stopped until it is repeated. With the controller among them, no shard serves meanwhile.
 - Two nodes exchange no shard messages until both have a new fence.
 - After the first recovery, each frame has up to ten more bytes.
+
+## Checks
+
+Each of these was disabled in turn, and a test in `recovery_fences.rs` or `end_to_end/recovery.rs` failed: the digest, the step-down, the question after a
+start, the omission of failed proposals, the expiry of request IDs in a shard, the files of superseded replicas, and the copy of the catalog.
+On real processes, a cluster that 0.3.0 had recovered once, and a second time in part, was refused while it ran 0.3.0. After a restart with this
+release it was recovered at version 7, with all 30 keys.
+
+**Wrong guess:** that the reconciliation may date the recovery. In one of 1,000 simulator seeds, a write began after the order, waited for the
+reconciliation, and was expired at the age of 209 ms. The order now dates it.
+
+A review by another model found that no checkpoint restated the fences, so a node forgot them once its log was released. The test had a checkpoint, but released no segment.
