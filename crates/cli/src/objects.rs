@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use zonemeta_http::SuccessBody;
+use zonemeta_http::RecordBody;
 use zonemeta_protocol::{
     Condition, ConditionFields, DeleteObject, Error, HexBytes, Location, MetadataUpdate, ObjectContent,
     Outcome, Output, PutObject, Record, Relocation, RequestId, Revised, WriteTarget, Written,
@@ -143,6 +143,9 @@ pub struct GetArguments {
     /// The version to print [default: the current one]
     #[arg(long)]
     version: Option<u64>,
+    /// Print a delete marker instead of failing
+    #[arg(long)]
+    include_delete_marker: bool,
 }
 
 #[derive(clap::Args)]
@@ -223,15 +226,17 @@ async fn delete_object(session: &Session, arguments: DeleteArguments) -> Result<
     print_written(session, written)
 }
 
-async fn get_object(session: &Session, GetArguments { name, version }: GetArguments) -> Result<()> {
-    let record = match version {
-        Some(version) => session.client.get_version(&name.bucket, &name.key, version).await?,
-        None => session.client.get_object(&name.bucket, &name.key).await?,
+async fn get_object(session: &Session, arguments: GetArguments) -> Result<()> {
+    let GetArguments { name: ObjectName { bucket, key }, version, include_delete_marker } = arguments;
+    let (record, is_delete_marker) = match version {
+        _ if include_delete_marker => session.client.get_record_or_marker(&bucket, &key, version).await?,
+        Some(version) => (session.client.get_version(&bucket, &key, version).await?, false),
+        None => (session.client.get_object(&bucket, &key).await?, false),
     };
     if session.is_json {
-        print_json(&SuccessBody::from_output(Output::Record(record), name.key))
+        print_json(&RecordBody::new(key, record, is_delete_marker))
     } else {
-        print_line(format_record(&name.key, &record))
+        print_line(format_record(&key, &record, is_delete_marker))
     }
 }
 
@@ -279,7 +284,7 @@ fn print_revised(session: &Session, revised: Revised) -> Result<()> {
     session.print_result(Output::Revised(revised), &format_fields(fields))
 }
 
-fn format_record(key: &str, record: &Record) -> String {
+fn format_record(key: &str, record: &Record, is_delete_marker: bool) -> String {
     let content = &record.content;
     let mut fields = vec![
         ("key", key.to_owned()),
@@ -289,6 +294,7 @@ fn format_record(key: &str, record: &Record) -> String {
         ("checksum", content.checksum.to_string()),
         ("modified_at", record.modified_at.to_string()),
     ];
+    fields.extend(is_delete_marker.then(|| ("is_delete_marker", true.to_string())));
     fields.extend(content.locations.iter().map(|location| ("location", format_location(location))));
     fields.extend(content.metadata.iter().map(|(name, value)| ("metadata", format!("{name}={value}"))));
     format_fields(fields)

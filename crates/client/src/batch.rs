@@ -129,7 +129,10 @@ fn build_size_error() -> Error {
 }
 
 fn is_get(operation: &Operation) -> bool {
-    matches!(operation, Operation::GetObject { .. } | Operation::GetVersion { .. })
+    matches!(
+        operation,
+        Operation::GetObject { .. } | Operation::GetVersion { .. } | Operation::GetRecordOrMarker { .. }
+    )
 }
 
 impl Batch {

@@ -73,7 +73,9 @@ pub async fn execute_call(
 /// Returns the key of an operation that returns a record, and an empty string otherwise.
 fn get_read_key(operation: &Operation) -> String {
     match operation {
-        Operation::GetObject { key, .. } | Operation::GetVersion { key, .. } => key.clone(),
+        Operation::GetObject { key, .. }
+        | Operation::GetVersion { key, .. }
+        | Operation::GetRecordOrMarker { key, .. } => key.clone(),
         _ => String::new(),
     }
 }

@@ -9,7 +9,8 @@ use serde::Serialize;
 use zonemeta_protocol::{
     BucketSummary, ClusterStatus, Error, ErrorCode, GarbageHold, GarbageHolds, GarbagePage, HexBytes,
     Imported, Location, ObjectContent, ObjectVersion, Outcome, Output, Page, PartPage, PlacementStatus,
-    Reply, RequestId, Revised, ShardId, ShardVerification, Timestamp, UploadPage, UploadWritten, Written,
+    Record, Reply, RequestId, Revised, ShardId, ShardVerification, Timestamp, UploadPage, UploadWritten,
+    Written,
 };
 
 /// Suggested with a `retry_later` error that carries no delay of its own.
@@ -116,6 +117,18 @@ pub struct RecordBody {
     #[serde(flatten)]
     pub content: ObjectContent,
     pub modified_at: Timestamp,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_delete_marker: bool,
+}
+
+impl RecordBody {
+    pub fn new(
+        key: String,
+        Record { version, revision, modified_at, content }: Record,
+        is_delete_marker: bool,
+    ) -> RecordBody {
+        RecordBody { key, version, revision, content, modified_at, is_delete_marker }
+    }
 }
 
 impl SuccessBody {
@@ -125,13 +138,10 @@ impl SuccessBody {
             Output::Done => SuccessBody::Empty {},
             Output::Buckets(buckets) => SuccessBody::Buckets { buckets },
             Output::Written(written) => SuccessBody::Written(written),
-            Output::Record(record) => SuccessBody::Record(RecordBody {
-                key,
-                version: record.version,
-                revision: record.revision,
-                content: record.content,
-                modified_at: record.modified_at,
-            }),
+            Output::Record(record) => SuccessBody::Record(RecordBody::new(key, record, false)),
+            Output::DeleteMarker(marker) => {
+                SuccessBody::Record(RecordBody::new(marker.key, marker.record, true))
+            }
             Output::Page(page) => SuccessBody::Page(page),
             Output::Bucket(bucket) => SuccessBody::Bucket(bucket),
             Output::Revised(relocated) => SuccessBody::Revised(relocated),

@@ -69,7 +69,8 @@ impl Removals {
                 rows::visit_key_rows(reader, family, position, |key, value| {
                     let time = Timestamp(get_uuid_time_ms(rows::decode_outcome_key_uuid(key)?));
                     removals.is_version_deleted |= matches!(rows::decode_outcome(value)?.outcome,
-                        WriteOutcome::Committed { version, revision: 1.. } if is_newer(version, time));
+                        WriteOutcome::Committed { version, revision: 1.. } | WriteOutcome::MarkerDeleted { version }
+                        if is_newer(version, time));
                     Ok(!removals.is_version_deleted)
                 })?;
             }

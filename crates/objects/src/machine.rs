@@ -267,7 +267,10 @@ impl ObjectMachine {
                 context.effects.responses.push((reply_id, Err(Rejection::RECONCILING)));
             }
             ShardRequest::Get { position }
-            | ShardRequest::Query { position, query: KeyQuery::Version(_) | KeyQuery::Parts { .. } }
+            | ShardRequest::Query {
+                position,
+                query: KeyQuery::Version(_) | KeyQuery::RecordOrMarker(_) | KeyQuery::Parts { .. },
+            }
             | ShardRequest::Scan(ScanRequest {
                 range: PositionRange { start: position, .. },
                 kind: ScanKind::Objects | ScanKind::Versions { .. } | ScanKind::Uploads,

@@ -17,7 +17,7 @@ use crate::machine::{ObjectMachine, ReadResult, start_request_read, start_snapsh
 use crate::record_row::RecordRow;
 use crate::rows::{RECORD_FAMILY, encode_position_key};
 use crate::upload_reads::{read_parts, scan_uploads};
-use crate::version_reads::{read_version, scan_versions};
+use crate::version_reads::{read_record_or_marker, read_version, scan_versions};
 
 /// Counts whole rows, because a listing reads the locations that it does not return.
 const MAX_SCANNED_BYTES: usize = 1 << 20;
@@ -122,6 +122,7 @@ impl ObjectMachine {
             self.memory.build_reply_job(reply_id, move |reader| {
                 Ok(match query {
                     KeyQuery::Version(version) => Reply::Record(read_version(reader, &position, version)?),
+                    KeyQuery::RecordOrMarker(version) => read_record_or_marker(reader, &position, version)?,
                     KeyQuery::Parts { upload_id, start_after_part_number, max_parts } => {
                         Reply::Parts(read_parts(
                             reader,

@@ -1,7 +1,8 @@
 //! Reads of versions. A write moves a version between two families, so each read needs a snapshot.
 
+use bytes::Bytes;
 use zonemeta_protocol::{
-    BucketId, EncodedRecord, ListEntry, ObjectContent, ObjectVersion, Position, Record, RecordStamp,
+    BucketId, EncodedRecord, ListEntry, ObjectContent, ObjectVersion, Position, Record, RecordStamp, Reply,
     ScanRequest, ScanResponse, decode_key, encode_key,
 };
 use zonemeta_storage::{RowReader, StorageError, StorageResult};
@@ -26,6 +27,39 @@ pub(crate) fn read_version(
         }
     }
     Ok(None)
+}
+
+/// `version` defaults to the latest.
+pub(crate) fn read_record_or_marker(
+    reader: &dyn RowReader,
+    position: &Position,
+    version: Option<u64>,
+) -> StorageResult<Reply> {
+    let Some(latest) = read_latest_row(reader, position)? else { return Ok(Reply::Record(None)) };
+    let latest_version = RecordRow::decode(&latest)?.packed.stamp.version;
+    let older_version = version.filter(|&version| version != latest_version);
+    let value = match older_version {
+        Some(version) => reader.get(&rows::encode_version_key(position, version))?,
+        None => Some(latest),
+    };
+    match value {
+        Some(value) if RecordRow::decode(&value)?.packed.is_delete_marker() => {
+            let key = position
+                .split()
+                .and_then(|(_, _, key)| decode_key(key))
+                .expect("validation has checked the key");
+            let marker = decode_version(key, &value, true)?;
+            Ok(Reply::DeleteMarker(Box::new(ObjectVersion { is_latest: older_version.is_none(), ..marker })))
+        }
+        value => value.map(slice_record).transpose().map(Reply::Record),
+    }
+}
+
+fn read_latest_row(reader: &dyn RowReader, position: &Position) -> StorageResult<Option<Bytes>> {
+    match reader.get(&rows::encode_position_key(RECORD_FAMILY, position))? {
+        None => Ok(rows::read_newest_versions(reader, position, 1)?.pop()),
+        record => Ok(record),
+    }
 }
 
 /// Merges the current records and the history, up to the lower of the bounds that their scans reach.
@@ -75,10 +109,7 @@ fn read_leading_entries(
     let key = start.iter().position(|&byte| byte == 0).and_then(|length| decode_key(&start[..length]));
     let Some(key) = key else { return Ok(Vec::new()) };
     let position = Position::new(slot, bucket_id, &encode_key(&key));
-    let value = match reader.get(&rows::encode_position_key(RECORD_FAMILY, &position))? {
-        None => rows::read_newest_versions(reader, &position, 1)?.pop(),
-        record => record,
-    };
+    let value = read_latest_row(reader, &position)?;
     let entries = value.map(|value| match find_common_prefix_length(request, &key) {
         Some(length) => Ok(ListEntry::CommonPrefix(key[..length].into())),
         None => build_version_entry(key, &value, include_content),

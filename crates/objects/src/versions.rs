@@ -1,6 +1,8 @@
 //! The writes to an existing version: its deletion, its relocation and the update of its metadata.
 
-use zonemeta_protocol::{MetadataUpdate, ObjectContent, RecordStamp, Relocation, WriteFailure, WriteOutcome};
+use zonemeta_protocol::{
+    Feature, MetadataUpdate, ObjectContent, RecordStamp, Relocation, WriteFailure, WriteOutcome,
+};
 use zonemeta_storage::StorageResult;
 
 use crate::key_change::{KeyChange, NewVersion, StoredVersion};
@@ -34,7 +36,11 @@ impl ObjectMachine {
         if deleted.is_some_and(|deleted| deleted.is_current) && !evaluation.write.is_versioned {
             self.record_key_deletion(evaluation.context, position, version);
         }
-        Ok(self.record_outcome(evaluation, WriteOutcome::Committed { version, revision: version }, released))
+        let is_marker_reported = deleted.is_some_and(|deleted| deleted.row.packed.is_delete_marker())
+            && Feature::MarkerOutcomes.is_enabled(evaluation.context.cluster_version);
+        let outcome = WriteOutcome::MarkerDeleted { version };
+        let outcome = if is_marker_reported { outcome } else { outcome.omit_marker() };
+        Ok(self.record_outcome(evaluation, outcome, released))
     }
 
     pub(crate) fn relocate_version(

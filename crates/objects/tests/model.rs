@@ -280,6 +280,7 @@ impl Simulation {
     fn check_outcome(&mut self, write_index: usize, outcome: WriteOutcome) -> &'static str {
         let write = &mut self.writes[write_index];
         let (kind, expected_version) = match outcome {
+            WriteOutcome::MarkerDeleted { .. } => unreachable!("the model deletes no version"),
             WriteOutcome::Failed(failure) => panic!("a put or delete failed with {failure:?}"),
             WriteOutcome::Expired => {
                 assert!(get_uuid_time_ms(write.uuid) + MODEL_RETENTION_MS < self.shard.now.wall_ms);

@@ -43,6 +43,33 @@ pub enum WriteOutcome {
     Aborted,
     Expired,
     Failed(WriteFailure),
+    /// Like `Committed`, for the delete of a version that was a delete marker.
+    MarkerDeleted {
+        version: u64,
+    },
+}
+
+impl WriteOutcome {
+    /// Returns the outcome as wire version 6 has it.
+    #[inline]
+    pub fn omit_marker(self) -> WriteOutcome {
+        match self {
+            WriteOutcome::MarkerDeleted { version } => WriteOutcome::Committed { version, revision: version },
+            outcome => outcome,
+        }
+    }
+
+    /// For `#[serde(serialize_with)]` in a message. Only its tagged form has `MarkerDeleted`.
+    #[inline]
+    pub(crate) fn serialize_reply<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if matches!(self, WriteOutcome::MarkerDeleted { .. })
+            && !crate::codec::has_names(serializer.is_human_readable())
+        {
+            crate::codec::request_tagging();
+            return self.omit_marker().serialize(serializer);
+        }
+        self.serialize(serializer)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +103,8 @@ pub enum KeyQuery {
         locations: Vec<Location>,
         min_age_ms: Option<u64>,
     },
+    /// Returns `Record` or `DeleteMarker`, for a version or else for the latest.
+    RecordOrMarker(Option<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,3 +206,18 @@ impl ShardRequest {
 
 /// The result of [`crate::Record::pack_bytes`]. A node returns it as stored, without decoding it.
 pub type EncodedRecord = Bytes;
+
+#[cfg(test)]
+mod tests {
+    use super::WriteOutcome;
+    use crate::Reply;
+    use crate::codec::{Positional, decode, decode_message, encode_message};
+
+    #[test]
+    fn report_a_deleted_marker_as_committed_to_version_6() {
+        let reply = Reply::Outcome(WriteOutcome::MarkerDeleted { version: 9 });
+        let expected = Reply::Outcome(WriteOutcome::Committed { version: 9, revision: 9 });
+        assert_eq!(decode(&encode_message(&Positional(&reply))), Ok(expected));
+        assert_eq!(decode_message(&encode_message(&reply)), Ok(reply));
+    }
+}

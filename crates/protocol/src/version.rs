@@ -35,6 +35,8 @@ pub enum Feature {
     RecoveryEpochs,
     /// Also the retention periods as cluster settings.
     GarbageHolds,
+    /// [`crate::WriteOutcome::MarkerDeleted`].
+    MarkerOutcomes,
 }
 
 impl Feature {

@@ -146,7 +146,7 @@ impl Response {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Record(Option<EncodedRecord>),
-    Outcome(WriteOutcome),
+    Outcome(#[serde(serialize_with = "WriteOutcome::serialize_reply")] WriteOutcome),
     Scan(ScanResponse),
     /// The shard's state for the bucket after the request. `is_empty` is set only if the state is not `Open`
     /// and the shard holds no object of the bucket.
@@ -201,6 +201,7 @@ pub enum Reply {
     BucketSettings(Box<crate::BucketSettings>),
     EmptyDisk(crate::DiskId),
     RecoveryState(Box<crate::RecoveryState>),
+    DeleteMarker(Box<crate::ObjectVersion>),
 }
 
 /// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not

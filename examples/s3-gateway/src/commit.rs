@@ -13,7 +13,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use tokio::sync::Semaphore;
 use zonemeta_client::{Client, Options, generate_request_id};
 use zonemeta_protocol::{
-    Condition, Error, ErrorCode, Mutation, Operation, Outcome, Output, RequestId, WriteTarget,
+    Condition, Error, ErrorCode, Mutation, Operation, Outcome, Output, RequestId, WriteTarget, Written,
 };
 
 use crate::blob_store::PendingBlob;
@@ -24,6 +24,26 @@ const MAX_PENDING_WRITE_COUNT: usize = 4096;
 /// After this, the S3 client gets an error, and the outcome is resolved in the background.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(50);
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+pub struct CommittedWrite {
+    /// The new version, or the upload ID if the write publishes nothing.
+    pub version: u64,
+    pub is_marker_deleted: bool,
+}
+
+impl From<Output> for CommittedWrite {
+    fn from(output: Output) -> CommittedWrite {
+        match output {
+            Output::Written(Written { version, is_marker_deleted, .. }) => {
+                CommittedWrite { version, is_marker_deleted }
+            }
+            Output::UploadWritten(written) => {
+                CommittedWrite { version: written.upload_id, is_marker_deleted: false }
+            }
+            output => unreachable!("expected Written or UploadWritten, found {output:?}"),
+        }
+    }
+}
 
 #[derive(Clone)]
 pub struct Committer {
@@ -46,7 +66,7 @@ impl Committer {
         blob: Option<PendingBlob>,
     ) -> S3Result<Option<String>> {
         let (bucket, deadline) = (target.bucket.clone(), Instant::now() + RESPONSE_TIMEOUT);
-        let version = self.commit_write(target, mutation, blob).await?;
+        let version = self.commit_write(target, mutation, blob).await?.version;
         loop {
             match self.client.get_bucket(&bucket).await {
                 Ok(summary) => return Ok(format_version_id(version, summary.versioning)),
@@ -63,14 +83,13 @@ impl Committer {
         }
     }
 
-    /// Returns the new version, or the upload ID if `mutation` publishes nothing. `blob` holds the bytes that
-    /// `mutation` adds.
+    /// `blob` holds the bytes that `mutation` adds.
     pub async fn commit_write(
         &self,
         target: WriteTarget,
         mutation: Mutation,
         mut blob: Option<PendingBlob>,
-    ) -> S3Result<u64> {
+    ) -> S3Result<CommittedWrite> {
         let permit = self.permits.clone().try_acquire_owned().map_err(|_| {
             s3_error!(
                 SlowDown,
@@ -103,19 +122,28 @@ async fn execute_write(
     options: Options,
     target: WriteTarget,
     mutation: Mutation,
-) -> Result<u64, Error> {
+) -> Result<CommittedWrite, Error> {
     let request_id = generate_request_id(&target.bucket, &target.key);
     let target = WriteTarget { request_id: Some(request_id.clone()), ..target };
-    match client.execute(Operation::from_mutation(target, mutation), options).await {
-        Ok(Output::Written(written)) => Ok(written.version),
-        Ok(Output::UploadWritten(written)) => Ok(written.upload_id),
-        Ok(output) => unreachable!("expected Written or UploadWritten, found {output:?}"),
+    // Only the write's own result says whether it deleted a marker.
+    let repetition = matches!(mutation, Mutation::DeleteVersion { .. })
+        .then(|| Operation::from_mutation(target.clone(), mutation.clone()));
+    let version = match client.execute(Operation::from_mutation(target, mutation), options).await {
         // `request_expired` says nothing about the copies that the client sent earlier.
         Err(error) if matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::RequestExpired) => {
-            resolve_outcome(client, request_id).await
+            resolve_outcome(client, request_id).await?
         }
-        Err(error) => Err(error),
-    }
+        result => return result.map(CommittedWrite::from),
+    };
+    let Some(repetition) = repetition else {
+        return Ok(CommittedWrite { version, is_marker_deleted: false });
+    };
+    client.execute(repetition, options).await.map(CommittedWrite::from).map_err(|error| {
+        Error::new(
+            ErrorCode::OutcomeUnknown,
+            format!("the delete committed, but its result is unknown: {error}"),
+        )
+    })
 }
 
 /// Repeats the lookup until the shard answers. The lookup fences the write, so `not_committed` is final.

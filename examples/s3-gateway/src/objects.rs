@@ -5,7 +5,7 @@ use std::ops::Range as ByteRange;
 use futures_util::{StreamExt, stream};
 use http::{HeaderMap, header};
 use s3s::dto::{self, *};
-use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use zonemeta_protocol::limits::{MAX_BATCH_ITEMS, validate_range};
 use zonemeta_protocol::{ErrorCode, Mutation, Record};
 
@@ -39,6 +39,22 @@ fn format_http_date(time: &Timestamp) -> S3Result<String> {
     Ok(String::from_utf8_lossy(&text).into_owned())
 }
 
+fn build_marker_error(marker: &Record, has_version_id: bool) -> S3Result<S3Error> {
+    let code = if has_version_id { S3ErrorCode::MethodNotAllowed } else { S3ErrorCode::NoSuchKey };
+    let mut error = S3Error::with_message(code, format!("version {} is a delete marker", marker.version));
+    // These replace the headers that s3s has set.
+    let headers = [
+        (header::CONTENT_TYPE, "application/xml".to_owned()),
+        (header::LAST_MODIFIED, format_http_date(&convert_time(marker.modified_at))?),
+        (s3s::header::X_AMZ_DELETE_MARKER, "true".to_owned()),
+        (s3s::header::X_AMZ_VERSION_ID, marker.version.to_string()),
+    ];
+    error.set_headers(HeaderMap::from_iter(
+        headers.map(|(name, value)| (name, value.parse().expect("the value is ASCII"))),
+    ));
+    Ok(error)
+}
+
 impl Gateway {
     /// Returns a record and its version ID.
     async fn fetch_record(
@@ -49,17 +65,25 @@ impl Gateway {
         conditions: ReadConditions,
     ) -> S3Result<(Record, Option<String>)> {
         let is_versioned = self.open_bucket(bucket).await?;
-        let record = match parse_version_id(version_id, is_versioned)? {
-            None => self.client.get_object(bucket, key).await.map_err(convert_error)?,
-            Some(version) => {
-                self.client.get_version(bucket, key, version).await.map_err(|error| match error.code {
-                    ErrorCode::NoSuchKey => {
-                        s3_error!(NoSuchVersion, "version {version} is absent or a delete marker")
-                    }
-                    _ => convert_error(error),
-                })?
-            }
+        let version = parse_version_id(version_id, is_versioned)?;
+        let mut result = match version {
+            None => self.client.get_object(bucket, key).await,
+            Some(version) => self.client.get_version(bucket, key, version).await,
         };
+        // This read is slower, and a node of 0.3.0 refuses it.
+        if is_versioned && result.as_ref().is_err_and(|error| error.code == ErrorCode::NoSuchKey) {
+            match self.client.get_record_or_marker(bucket, key, version).await {
+                Ok((marker, true)) => return Err(build_marker_error(&marker, version.is_some())?),
+                Err(error) if error.code == ErrorCode::InvalidArgument => {}
+                later_result => result = later_result.map(|(record, _)| record),
+            }
+        }
+        let record = result.map_err(|error| match (error.code, version) {
+            (ErrorCode::NoSuchKey, Some(version)) => {
+                s3_error!(NoSuchVersion, "version {version} does not exist")
+            }
+            _ => convert_error(error),
+        })?;
         conditions.check_record(&record)?;
         let version_id = format_version_id(record.version, is_versioned);
         Ok((record, version_id))
@@ -77,6 +101,7 @@ impl Gateway {
             .code()
         {
             S3ErrorCode::NotModified => s3_error!(PreconditionFailed, "the copy source is not modified"),
+            S3ErrorCode::MethodNotAllowed => s3_error!(InvalidRequest, "the copy source is a delete marker"),
             _ => error,
         })
     }
@@ -237,8 +262,11 @@ impl Gateway {
         }
         let target = self.build_target(bucket, &object.key, condition).await?;
         let mutation = version.map_or(Mutation::Delete, |version| Mutation::DeleteVersion { version });
-        let new_version = self.committer.commit_write(target, mutation, None).await?;
-        let marker_id = format_version_id(new_version, is_versioned && version.is_none());
+        let committed = self.committer.commit_write(target, mutation, None).await?;
+        let marker_id = match version {
+            Some(version) => format_version_id(version, committed.is_marker_deleted),
+            None => format_version_id(committed.version, is_versioned),
+        };
         Ok(DeletedObject {
             key: Some(object.key),
             version_id: object.version_id,

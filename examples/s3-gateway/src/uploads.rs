@@ -52,7 +52,8 @@ impl Gateway {
     ) -> S3Result<CreateMultipartUploadOutput> {
         let CreateMultipartUploadInput { bucket, key, .. } = request.input;
         let mutation = Mutation::CreateUpload { metadata: extract_metadata(&request.headers)? };
-        let upload_id = self.committer.commit_write(WriteTarget::new(&bucket, &key), mutation, None).await?;
+        let upload_id =
+            self.committer.commit_write(WriteTarget::new(&bucket, &key), mutation, None).await?.version;
         let (bucket, key, upload_id) = (Some(bucket), filter_xml_key(key), Some(upload_id.to_string()));
         Ok(CreateMultipartUploadOutput { bucket, key, upload_id, ..Default::default() })
     }

@@ -269,8 +269,25 @@ def test_bulk_delete_with_wildcard_etag_requires_existing_key(gateway: Gateway) 
     assert gateway.s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="journal/s3-wildcard-etag.md")
 def test_delete_of_marker_by_version_reports_delete_marker(versioned_gateway: Gateway) -> None:
     bucket = versioned_gateway.create_bucket()
     version_id = versioned_gateway.s3.delete_object(Bucket=bucket, Key="key").get("VersionId")
     assert versioned_gateway.s3.delete_object(Bucket=bucket, Key="key", VersionId=version_id)["DeleteMarker"]
+    version_id = versioned_gateway.s3.put_object(Bucket=bucket, Key="key")["VersionId"]
+    assert "DeleteMarker" not in versioned_gateway.s3.delete_object(Bucket=bucket, Key="key", VersionId=version_id)
+
+
+def test_get_of_marker_reports_delete_marker(versioned_gateway: Gateway) -> None:
+    s3, bucket = versioned_gateway.s3, versioned_gateway.create_bucket()
+    older_id, latest_id = (s3.delete_object(Bucket=bucket, Key="key")["VersionId"] for _ in range(2))
+    for arguments, expected in [
+        ({"Key": "key"}, (404, "true", latest_id)),
+        ({"Key": "key", "VersionId": older_id}, (405, "true", older_id)),
+        ({"Key": "absent"}, (404, None, None)),
+    ]:
+        for read_object in (s3.get_object, s3.head_object):
+            with pytest.raises(s3.exceptions.ClientError) as raised:
+                read_object(Bucket=bucket, **arguments)
+            metadata = raised.value.response["ResponseMetadata"]
+            values = map(metadata["HTTPHeaders"].get, ["x-amz-delete-marker", "x-amz-version-id"])
+            assert (metadata["HTTPStatusCode"], *values) == expected

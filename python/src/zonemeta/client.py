@@ -114,8 +114,12 @@ class Client:
         )
         return self._execute_write("put_object", types.Written, **msgspec.structs.asdict(put))
 
-    def get_object(self, bucket: str, key: str, *, version: int | None = None) -> types.Record:
-        return self._execute_read("get_object", types.Record, bucket=bucket, key=key, version=version)
+    def get_object(
+        self, bucket: str, key: str, *, version: int | None = None, include_delete_marker: bool = False
+    ) -> types.Record:
+        # A node of 0.3.0 refuses the field even if it is null.
+        options = {"include_delete_marker": True} if include_delete_marker else {}
+        return self._execute_read("get_object", types.Record, bucket=bucket, key=key, version=version, **options)
 
     def delete_object(
         self,
@@ -127,9 +131,9 @@ class Client:
         if_revision: int | None = None,
         if_latest_version: int | None = None,
         request_id: str | None = None,
-    ) -> types.Written:
+    ) -> types.Deleted:
         delete = types.Delete(bucket, key, version, if_version, request_id, if_revision, if_latest_version)
-        return self._execute_write("delete_object", types.Written, **msgspec.structs.asdict(delete))
+        return self._execute_write("delete_object", types.Deleted, **msgspec.structs.asdict(delete))
 
     def relocate_object(
         self,
@@ -171,9 +175,9 @@ class Client:
         writes = [_build_write(msgspec.structs.asdict(put)) for put in requests]
         return self._execute_batch("batch_put_objects", writes, types.Written)
 
-    def batch_delete_objects(self, requests: Iterable[types.Delete]) -> list[types.Written | Error]:
+    def batch_delete_objects(self, requests: Iterable[types.Delete]) -> list[types.Deleted | Error]:
         writes = [_build_write(msgspec.structs.asdict(delete)) for delete in requests]
-        return self._execute_batch("batch_delete_objects", writes, types.Written)
+        return self._execute_batch("batch_delete_objects", writes, types.Deleted)
 
     def batch_update_metadata(self, requests: Iterable[types.UpdateMetadata]) -> list[types.Revised | Error]:
         writes = [_build_write(msgspec.structs.asdict(update)) for update in requests]

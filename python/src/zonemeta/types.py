@@ -72,6 +72,10 @@ class Written(Struct):
     request_id: str
 
 
+class Deleted(Written):
+    is_marker_deleted: bool = False
+
+
 class Revised(Written):
     """The result of a write that keeps the version."""
 
@@ -104,6 +108,7 @@ class Record(ObjectSummary):
     revision: int
     locations: list[Location]
     metadata: dict[str, str]
+    is_delete_marker: bool = False
 
 
 class ObjectVersion(ObjectSummary):

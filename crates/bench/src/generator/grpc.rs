@@ -78,7 +78,13 @@ impl GrpcCaller {
     ) -> Result<Output, Status> {
         let written = match operation {
             Operation::GetObject { bucket, key } => {
-                let request = proto::GetObjectRequest { bucket, key, version: None, timeout_ms };
+                let request = proto::GetObjectRequest {
+                    include_delete_marker: None,
+                    bucket,
+                    key,
+                    version: None,
+                    timeout_ms,
+                };
                 return Ok(Output::Record(convert_record(self.0.get_object(request).await?.into_inner())));
             }
             Operation::ListObjects(listing) => {
@@ -104,9 +110,9 @@ impl GrpcCaller {
             }
             operation => unreachable!("supports_operation is false for {operation:?}"),
         };
-        let proto::Written { version, request_id } = written.into_inner();
+        let proto::Written { version, request_id, is_marker_deleted } = written.into_inner();
         let request_id = request_id.try_into().map_err(Status::internal)?;
-        Ok(Output::Written(Written { version, request_id }))
+        Ok(Output::Written(Written { version, request_id, is_marker_deleted }))
     }
 }
 

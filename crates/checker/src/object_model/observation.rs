@@ -29,6 +29,8 @@ pub(super) enum Observation<'a> {
         condition: Condition,
         mutation: Mutation,
         result: WriteResult,
+        /// `None` if only an outcome lookup has reported the result.
+        is_marker_deleted: Option<bool>,
     },
     Get {
         version: Option<u64>,
@@ -107,6 +109,10 @@ fn list_read_observations(call: &RecordedCall) -> Vec<(&str, Observation<'_>)> {
         (Operation::GetObject { key, .. }, _, Some(record)) => {
             vec![(key, Observation::Get { version: None, record })]
         }
+        (Operation::GetRecordOrMarker { key, version, .. }, _, Some(record)) => {
+            vec![(key, Observation::Get { version: *version, record })]
+        }
+        (_, Ok(Output::DeleteMarker(marker)), _) => vec![(&marker.key, Observation::Version(marker))],
         (Operation::GetVersion { key, version, .. }, _, Some(record)) => {
             vec![(key, Observation::Get { version: Some(*version), record })]
         }
@@ -214,12 +220,20 @@ impl KeyHistory<'_> {
         {
             return Err(format!("its results differ: {results:?}"));
         }
+        let mut marker_flags = calls.iter().filter_map(|call| match &call.result {
+            Ok(Output::Written(written)) => Some(written.is_marker_deleted),
+            _ => None,
+        });
+        let is_marker_deleted = marker_flags.next();
+        if marker_flags.any(|flag| Some(flag) != is_marker_deleted) {
+            return Err("its results differ in is_marker_deleted".to_owned());
+        }
         let attempts = calls.iter().filter_map(|call| Some((call.invoked_at, get_write(&call.operation)?)));
         match attempts.min_by_key(|(invoked_at, _)| *invoked_at) {
             _ if result == WriteResult::NotCommitted => {}
             Some((invoked_at, (condition, mutation))) if invoked_at <= completed_at => {
                 self.steps.push(Step {
-                    observation: Observation::Write { condition, mutation, result },
+                    observation: Observation::Write { condition, mutation, result, is_marker_deleted },
                     invoked_at,
                     completed_at,
                 });

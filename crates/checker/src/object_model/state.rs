@@ -59,7 +59,7 @@ impl KeyState {
     /// Whether `step` can happen in this state without changing it.
     pub fn is_satisfied(&self, step: &Step<'_>) -> bool {
         match step.observation {
-            Observation::Write { condition, ref mutation, result } => {
+            Observation::Write { condition, ref mutation, result, .. } => {
                 self.is_unchanged(condition, mutation, result)
             }
             Observation::Get { version, record } => match (self.find_record(version), record) {
@@ -93,10 +93,19 @@ impl KeyState {
             condition,
             ref mutation,
             result: WriteResult::Committed { version, revision },
+            is_marker_deleted,
         } = step.observation
         else {
             return None;
         };
+        let deletes_marker = matches!(mutation, Mutation::DeleteVersion { version }
+            if self.versions.get(version).is_some_and(|stored| stored.content.is_none()));
+        // Cluster version 6 reports no marker.
+        if is_marker_deleted == Some(!deletes_marker)
+            && (!deletes_marker || step.invoked_at >= self.upgraded_at)
+        {
+            return None;
+        }
         if self.is_repeated_completion(condition, mutation)
             || self.find_failure(condition, mutation).is_some()
             || self.find_relocated_location(mutation) == Some(true)

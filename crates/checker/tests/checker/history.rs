@@ -54,7 +54,11 @@ pub fn delete_bucket() -> Operation {
 
 pub fn return_version(version: u64) -> CallResult {
     // The operation's own request ID takes precedence in the event.
-    Ok(Output::Written(Written { version, request_id: build_request_id("unused", 0) }))
+    Ok(Output::Written(Written {
+        version,
+        request_id: build_request_id("unused", 0),
+        is_marker_deleted: false,
+    }))
 }
 
 pub fn return_record(id: u64, version: u64) -> CallResult {

@@ -36,7 +36,11 @@ fn check_overwrite(calls: Vec<RecordedCall>, garbage_volume_ids: &[u64]) -> Resu
         let target =
             WriteTarget { request_id: Some(request_id.clone()), ..WriteTarget::new("bucket", "key") };
         let put = Operation::from_mutation(target, Mutation::Put(build_content(version)));
-        build_call(1000 * version, put, Output::Written(Written { version, request_id }))
+        build_call(
+            1000 * version,
+            put,
+            Output::Written(Written { version, request_id, is_marker_deleted: false }),
+        )
     });
     let record = Record { version: 2, revision: 2, modified_at: Timestamp(0), content: build_content(2) };
     let version = ObjectVersion {

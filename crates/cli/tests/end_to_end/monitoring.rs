@@ -159,8 +159,13 @@ async fn count_http_and_grpc_answers_of_retry_later() {
     client.post_bytes("get_object", b"{}").expect_error(400, "invalid_argument");
     let body = br#"{"bucket": "photos", "key": "k", "timeout_ms": 100}"#;
     client.post_bytes("get_object", body).expect_error(503, "retry_later");
-    let request =
-        GetObjectRequest { bucket: "photos".into(), key: "k".into(), version: None, timeout_ms: Some(100) };
+    let request = GetObjectRequest {
+        include_delete_marker: None,
+        bucket: "photos".into(),
+        key: "k".into(),
+        version: None,
+        timeout_ms: Some(100),
+    };
     let result = MetadataClient::new(connect_channel(&cluster).await).get_object(request).await;
     assert_eq!(result.unwrap_err().code(), tonic::Code::Unavailable);
     let metrics = fetch_metrics(&cluster);

@@ -25,6 +25,22 @@ impl Client {
         execute_typed!(self, operation, Output::Record)
     }
 
+    /// Returns `version`, or else the latest one, and whether that is a delete marker.
+    pub async fn get_record_or_marker(
+        &self,
+        bucket: &str,
+        key: &str,
+        version: Option<u64>,
+    ) -> Result<(Record, bool), Error> {
+        let operation =
+            Operation::GetRecordOrMarker { bucket: bucket.to_owned(), key: key.to_owned(), version };
+        match self.execute(operation, self.options).await? {
+            Output::Record(record) => Ok((record, false)),
+            Output::DeleteMarker(marker) => Ok((marker.record, true)),
+            _ => Err(crate::errors::build_protocol_error("Record or DeleteMarker")),
+        }
+    }
+
     pub async fn delete_object(&self, request: DeleteObject) -> Result<Written, Error> {
         execute_typed!(self, Operation::DeleteObject(request), Output::Written)
     }

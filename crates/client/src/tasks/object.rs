@@ -197,8 +197,14 @@ impl ObjectTask {
             }
             (Action::GetPacked, Ok(reply @ Reply::Record(_))) => Ok(Output::Reply(Box::new(reply))),
             (Action::Get | Action::Query(_), Ok(Reply::Record(Some(record)))) => unpack_record(&record),
-            (Action::Get, Ok(Reply::Record(None))) => Err(build_no_such_key(&self.resolver.name, &self.key)),
-            (Action::Query(KeyQuery::Version(version)), Ok(Reply::Record(None))) => Err(Error::new(
+            (Action::Query(_), Ok(Reply::DeleteMarker(marker))) => Ok(Output::DeleteMarker(marker)),
+            (Action::Get | Action::Query(KeyQuery::RecordOrMarker(None)), Ok(Reply::Record(None))) => {
+                Err(build_no_such_key(&self.resolver.name, &self.key))
+            }
+            (
+                Action::Query(KeyQuery::Version(version) | KeyQuery::RecordOrMarker(Some(version))),
+                Ok(Reply::Record(None)),
+            ) => Err(Error::new(
                 ErrorCode::NoSuchKey,
                 format!("version {version} of key {:?} does not exist or is a delete marker", self.key),
             )),
@@ -210,6 +216,7 @@ impl ObjectTask {
                 WriteOutcome::PreconditionFailed | WriteOutcome::Aborted | WriteOutcome::Failed(_) => {
                     Outcome::NotCommitted
                 }
+                WriteOutcome::MarkerDeleted { version } => Outcome::Committed { version, revision: version },
                 WriteOutcome::Expired => Outcome::Expired,
             })),
             (_, Ok(_)) => Err(build_protocol_error("Record, Parts or Outcome")),

@@ -102,6 +102,9 @@ impl Task {
                 let task = ObjectTask::new_write(bucket, key, request_id, condition, *mutation, core_context);
                 Task::Object(task.with_creation_token(creation_token))
             }
+            Operation::GetRecordOrMarker { bucket, key, version } => {
+                Task::Object(ObjectTask::new_query(bucket, key, KeyQuery::RecordOrMarker(version)))
+            }
             Operation::GetVersion { bucket, key, version } => {
                 Task::Object(ObjectTask::new_query(bucket, key, KeyQuery::Version(version)))
             }

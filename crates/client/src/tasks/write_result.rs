@@ -16,6 +16,9 @@ pub(super) fn convert_outcome(
         WriteOutcome::Committed { version, revision } => {
             return Ok(build_output(mutation, version, revision, request_id));
         }
+        WriteOutcome::MarkerDeleted { version } => {
+            return Ok(Output::Written(Written { version, request_id, is_marker_deleted: true }));
+        }
         WriteOutcome::Failed(WriteFailure::NotImported) => {
             return Ok(Output::Imported(Imported { is_imported: false, request_id }));
         }
@@ -44,7 +47,9 @@ fn get_upload_id(mutation: &Mutation) -> u64 {
 
 fn build_output(mutation: &Mutation, version: u64, revision: u64, request_id: RequestId) -> Output {
     match mutation.get_output_kind() {
-        WriteOutputKind::Written => Output::Written(Written { version, request_id }),
+        WriteOutputKind::Written => {
+            Output::Written(Written { version, request_id, is_marker_deleted: false })
+        }
         WriteOutputKind::Revised => Output::Revised(Revised { version, revision, request_id }),
         WriteOutputKind::Imported => Output::Imported(Imported { is_imported: true, request_id }),
         WriteOutputKind::UploadWritten => {

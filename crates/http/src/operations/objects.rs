@@ -49,7 +49,8 @@ define_request! {
 }
 
 define_request! {
-    GetObjectRequest { bucket: String, key: String, version: Option<u64> } => match version {
+    GetObjectRequest { bucket: String, key: String, version: Option<u64>, include_delete_marker: Option<bool> } => match version {
+        _ if include_delete_marker == Some(true) => Operation::GetRecordOrMarker { bucket, key, version },
         None => Operation::GetObject { bucket, key },
         Some(version) => Operation::GetVersion { bucket, key, version },
     }
@@ -150,17 +151,17 @@ define_request! {
 convert_values! {
     Vec<String> => Option<Vec<String>>: |names| Some(names);
     Vec<BatchResult> => proto::BatchResults: |results| proto::BatchResults { results: results.convert()? };
-    RecordBody => proto::Record: |RecordBody { key, version, revision, content, modified_at }| {
+    RecordBody => proto::Record: |RecordBody { key, version, revision, content, modified_at, is_delete_marker }| {
         let ObjectContent { size, checksum, locations, metadata } = content;
         let (checksum, locations, modified_at) = (checksum.convert()?, locations.convert()?, modified_at.convert()?);
-        proto::Record { key, version, revision, size, checksum, locations, metadata, modified_at }
+        proto::Record { is_delete_marker, key, version, revision, size, checksum, locations, metadata, modified_at }
     };
     Outcome => proto::Outcome: |outcome| convert_outcome(outcome);
     BatchResult => proto::BatchResult: |result| proto::BatchResult { result: Some(convert_batch_result(result)?) };
 }
 
 convert_fields! {
-    Written => proto::Written { version, request_id }
+    Written => proto::Written { version, request_id, is_marker_deleted }
     Revised => proto::Relocated { version, revision, request_id }
     Revised => proto::MetadataUpdated { version, revision, request_id }
     Imported => proto::Imported { is_imported, request_id }

@@ -134,7 +134,7 @@ thread_local! {
 }
 
 #[inline]
-fn has_names(is_human_readable: bool) -> bool {
+pub(crate) fn has_names(is_human_readable: bool) -> bool {
     is_human_readable || IS_FORMAT_TAGGED.get()
 }
 

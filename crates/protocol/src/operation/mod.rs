@@ -92,6 +92,8 @@ pub enum Operation {
     UpdateBucket { bucket: String, update: BucketUpdate },
     /// Returns `GarbageHolds` for a listing, `Done` for a release, and otherwise a `GarbageHold` that is not pending.
     GarbageHold(Box<HoldRequest>),
+    /// Returns `Record` or `DeleteMarker`. `version` defaults to the latest.
+    GetRecordOrMarker { bucket: String, key: String, version: Option<u64> },
 }
 
 // The columns are the name, the access, the routing through proxies, the target, the memory, and the validation of
@@ -100,6 +102,8 @@ define_operation_table! {
     GetObject { bucket, key } => "get_object", Read, ByKey, Key(bucket, key, None), Memory::NONE, Ok(());
     GetVersion { bucket, key, version } => "get_object", Read, Any, Key(bucket, key, None),
         Memory::NONE, validate_integer("version", *version);
+    GetRecordOrMarker { bucket, key, version } => "get_object", Read, Any, Key(bucket, key, None),
+        Memory::NONE, validate_integer("version", version.unwrap_or(0));
     PutObject(put) => "put_object", Write, ByKey, Key(&put.bucket, &put.key, put.request_id.as_ref()),
         Memory::from_request(put.content.estimate_size_bytes()),
         put.condition.validate().and_then(|()| put.content.validate());
@@ -191,4 +195,5 @@ pub enum Output {
     Reply(Box<Reply>),
     GarbageHold(crate::GarbageHold),
     GarbageHolds(crate::GarbageHolds),
+    DeleteMarker(Box<crate::ObjectVersion>),
 }

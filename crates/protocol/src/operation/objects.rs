@@ -153,6 +153,9 @@ impl ImportedVersion {
 pub struct Written {
     pub version: u64,
     pub request_id: RequestId,
+    /// Whether the write deleted a version that was a delete marker.
+    #[serde(default, with = "crate::codec::tagged_only", skip_serializing_if = "std::ops::Not::not")]
+    pub is_marker_deleted: bool,
 }
 
 /// The result of a write that keeps a record's version, and gives it a new revision.

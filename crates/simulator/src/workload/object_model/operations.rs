@@ -91,6 +91,11 @@ impl ModelBucket {
             ..ListObjects::default()
         };
         match random.draw_index(6) {
+            0..2 if random.draw_bool(0.3) => Operation::GetRecordOrMarker {
+                bucket,
+                key,
+                version: random.draw_bool(0.5).then_some(version),
+            },
             0 => Operation::GetObject { bucket, key },
             1 => Operation::GetVersion { bucket, key, version },
             2 => Operation::ListUploads(Box::new(ListUploads { listing, start_after_upload_id: None })),
