@@ -121,7 +121,7 @@ impl NodeGenerator {
         Ok(self)
     }
 
-    /// `nodes` must include each ID of `hosts`. Each shard's leader applies its own grace period and outcome retention, so
+    /// `nodes` must include each ID of `hosts`. At cluster version 6, each leader applies its own retention periods, so
     /// the configurations get the longest that any node's directory sets or leaves at the default.
     pub fn build_configs<'a>(
         &self,
