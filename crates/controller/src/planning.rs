@@ -179,7 +179,7 @@ impl ControlMachine {
             (self.topology.get_map(), report.node_id, report.failure_domain.as_deref());
         let is_accepted = report.node.is_some()
             && name != map.failure_domains.find_name(node_id)
-            && Feature::TaggedMessages.is_enabled(self.cluster_version)
+            && Feature::FailureDomains.is_enabled(self.cluster_version)
             && !report.is_unreachable
             && map.find_node(node_id).is_some()
             && name.is_none_or(|name| validate_failure_domain(name).is_ok());

@@ -37,7 +37,7 @@ impl NodeInfo {
 }
 
 pub fn get_max_node_count(cluster_version: u32) -> usize {
-    if Feature::TaggedMessages.is_enabled(cluster_version) {
+    if Feature::LargeRegistry.is_enabled(cluster_version) {
         MAX_NODE_COUNT
     } else {
         MAX_NODE_COUNT_AT_VERSION_6

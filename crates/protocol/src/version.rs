@@ -22,6 +22,10 @@ pub const SUPPORTED_VERSIONS: RangeInclusive<u32> = MIN_WIRE_VERSION..=WIRE_VERS
 pub enum Feature {
     /// Follows the wire version of a connection's other end, not the cluster version.
     TaggedMessages,
+    /// Release 0.3.0 decodes such a membership, but its rollback check trusts a restored member of the same zone.
+    SameZoneStandbys,
+    FailureDomains,
+    LargeRegistry,
     /// Nodes report the starts that they have seen of each other, without which no boot marker ends a wait.
     BootMarker,
     /// `cluster_id` in the configuration of an added node. Release 0.3.0 refuses the field.

@@ -18,7 +18,7 @@ const SUBSTITUTION_TIMEOUT: Duration = Duration::from_secs(6);
 
 impl ReplicaContext {
     pub(crate) fn allows_same_zone_standbys(&self) -> bool {
-        Feature::TaggedMessages.is_enabled(self.cluster_version)
+        Feature::SameZoneStandbys.is_enabled(self.cluster_version)
     }
 
     fn may_await_substitutes(&self) -> bool {
