@@ -44,3 +44,14 @@ such a directory counts as a restored disk from the start of its copy, if it is 
 | A log behind the marker abandons the disk | The full check is as safe, and keeps the rows |
 | An intact replica takes the bound of the answers too | If the source of the bound fails with an uncommitted entry, the replica waits for it |
 | A memory-mapped file | One `pwrite` of 8 bytes per sync is cheap enough, and runs on the simulator's file system unchanged |
+
+## Results and wrong guesses
+
+A loop of such writes to `/dev/shm` took 0.4 µs each. Throughput was not compared. In the case above, all 24 shards now accept writes within 1.1 s.
+
+- **A pending audit may block every vouching.** In seeds 65 and 194, one process crashed about 3 s after the other faults, and its shards waited. An ended suspension is now a placeholder
+  in the list, so a peer that runs afterwards is vouched for whatever the audit finds, and both seeds pass.
+- **A replica's entry can simply be replaced.** The parent of a missed split became current first, and its narrower range no longer covered the child.
+- **Renewing suspensions each second is enough.** Two survivors that rebooted one after the other waited. An arbiter's restart now renews them at once.
+
+Two overlapping restarts can still wait: the only voucher restarts while the other node is down and the zone is lost, or a voter and the standby in its zone restart together while both other voters are down.
