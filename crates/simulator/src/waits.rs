@@ -175,8 +175,10 @@ impl World {
 
     /// Whether `node` has been ready since its latest reboot, for long enough that a restart of its process needs no wait.
     pub fn has_boot_marker(&self, node: usize) -> bool {
-        let mut members = self.machines.iter().filter_map(|machine| machine.get_member());
-        members.all(|member| Feature::BootMarker.is_enabled(member.map.get_cluster_version()))
+        let members = self.machines.iter().filter_map(|machine| machine.get_member());
+        let min_version = members.map(|member| member.map.get_cluster_version()).min();
+        min_version
+            .map_or(self.scenario.upgrade_time.is_none(), |version| Feature::BootMarker.is_enabled(version))
             && self
                 .waits
                 .marked_since
