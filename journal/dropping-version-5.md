@@ -35,3 +35,11 @@ refuses more imports. A directory of 0.2.0 whose version file is corrupt at that
 a passing read error of `start-nonces` counted as a downgrade, and erased the rows of missed splits. The fixtures of all releases now also
 pass `admin upgrade`. Tests whose only subject was a rule of version 5, or a program of 0.2.0, were deleted with that code. Those that state a promise, such as
 "no put is acknowledged during a lost deletion", now run on a migrated cluster, and include the case that used to be an expected failure.
+
+## Review
+
+Another model read the migration, the tagged encoding and the deleted tests. A recovery that raises the version to 7 skips nothing: the survivor has the marker, and
+its epoch puts every deleted bucket above `IMPORTED_LOCATIONS_VERSION`.
+
+One gap was found by reading, and remains. A wiped voter can get its snapshot before the first leader's version row commits. If that leader then fails, and
+the wiped voter leads until `admin upgrade`, `legacy_counters` is never stored.

@@ -98,3 +98,18 @@ release it was recovered at version 7, with all 30 keys.
 reconciliation, and was expired at the age of 209 ms. The order now dates it.
 
 A review by another model found that no checkpoint restated the fences, so a node forgot them once its log was released. The test had a checkpoint, but released no segment.
+
+## Review
+
+Another model read the change, and ran it on six processes that began with release 0.3.0.
+
+| Find | Evidence | Fix |
+|---|---|---|
+| No checkpoint restated the fences. Two fenced voters that released their log and restarted elected a leader | The test for this never filled a segment. It fails with segments of 8 KiB | Each checkpoint restates them |
+| A shard without any copy waited for destroyed nodes, which can never run again | 12 of 96 shards could not be restarted | The fence accounts for silent nodes, from the inventory |
+| Each such restart took an epoch, of 255 | Those 12 shards took 12 | `--shard` takes a list |
+| A controller that kept its leader stayed at version 6, and refused `admin upgrade` for the lost nodes | The same run | It adopts version 7 with the recovered descriptor |
+| A silent node has recovered a parent whose split it missed, and `--shard` then recovers only the child. No fence stopped the parent | Reading, and a test of the planner | A fence also covers every shard that still appears stopped |
+| A paused node of 0.3.0 erased a superseded replica before it exited | Its log. It answered no read | None; the manual says to upgrade it first |
+
+Commands that were killed after taking their epoch, and two concurrent ones with copies of the inventory, lost none of the puts that ran beside them.

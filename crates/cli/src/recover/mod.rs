@@ -36,9 +36,9 @@ const MAX_CONCURRENT_SHARD_COUNT: usize = 8;
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("mode").required(true))]
 pub struct RecoverArguments {
-    /// Recover only this shard, and restart it empty if no node has its rows; 0 is the controller [default: every shard without a leader]
-    #[arg(long, value_name = "ID")]
-    shard: Option<u64>,
+    /// Recover only these shards, and restart each empty if no node has its rows; 0 is the controller [default: every shard without a leader]
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    shard: Vec<u64>,
     /// Print what would be done and what may be lost, and change nothing
     #[arg(long, group = "mode")]
     dry_run: bool,
@@ -119,7 +119,7 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
     if is_executed && !arguments.dry_run && !arguments.destroyed_node.is_empty() {
         print_notice("Remove the destroyed nodes from the registry with `zonemeta admin decommission`.");
     }
-    let is_refused = |outcome: &Outcome| arguments.shard.is_some() && matches!(outcome, Outcome::HasQuorum);
+    let is_refused = |outcome: &Outcome| !arguments.shard.is_empty() && matches!(outcome, Outcome::HasQuorum);
     let failure_count =
         reports.iter().filter(|report| report.is_failure() || is_refused(&report.outcome)).count();
     ensure!(failure_count == 0, "{failure_count} of {} shards cannot be recovered", reports.len());
@@ -181,8 +181,8 @@ async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Re
     let call_node = async |node_id, body| call_node(session, node_id, body).await;
     let planner = RecoveryPlanner::inspect_cluster(&call_node, node_ids).await.map_err(anyhow::Error::msg)?;
     inventory_file.verify_nodes(&planner.get_map().nodes)?;
-    let shard_id = arguments.shard.map(ShardId);
-    let mut decisions = planner.plan_shards(shard_id).await;
+    let shard_ids = Vec::from_iter(arguments.shard.iter().copied().map(ShardId));
+    let mut decisions = planner.plan_shards(&shard_ids).await;
     let fence = planner.build_fence(&inventory, &decisions, rand::random_range(1..=u64::MAX));
     if let Some(fence) = fence.map_err(anyhow::Error::msg).context("nothing was changed")? {
         let silent_ids = Vec::from_iter(planner.list_silent_nodes(&inventory).into_iter().map(|(_, id)| id));
@@ -197,11 +197,11 @@ async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Re
                 next.epoch = fence.epoch;
                 next.retire_nodes(&destroyed_ids)
             })?;
-            let result = planner.store_fence(&fence, decisions, shard_id).await.map_err(anyhow::Error::msg);
+            let result = planner.store_fence(&fence, decisions, &shard_ids).await.map_err(anyhow::Error::msg);
             decisions = result.context("shards may stay stopped until this command is repeated")?;
         }
     }
-    let recovered_shards = if shard_id.is_some() { Vec::new() } else { planner.list_recovered_shards() };
+    let recovered_shards = if shard_ids.is_empty() { planner.list_recovered_shards() } else { Vec::new() };
     Ok(ClusterPlan { decisions, recovered_shards, nodes: planner.get_map().nodes.clone(), inventory_file })
 }
 

@@ -284,7 +284,7 @@ fn serve_no_old_data_after_hung_voters_of_recovered_shard_resume() {
 }
 
 #[test]
-fn restart_named_shard_of_which_no_node_has_rows() {
+fn restart_named_shards_of_which_no_node_has_rows() {
     let mut cluster = DevCluster::start(6);
     cluster.wait_until_replicated();
     let status = cluster.connect_http(0).call_operation("get_status", json!({})).expect_success();
@@ -300,8 +300,14 @@ fn restart_named_shard_of_which_no_node_has_rows() {
         fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
         cluster.restart_node(index);
     }
+    let is_lost = |voter| get_array(&shard["voters"]).contains(voter);
+    let lost_shards =
+        get_array(&status["shards"]).iter().filter(|other| get_array(&other["voters"]).iter().all(is_lost));
+    let shard_ids = Vec::from_iter(lost_shards.map(|shard| shard["id"].to_string()));
+    assert!(shard_ids.len() > 1, "{shard_ids:?}");
     wait_until(|| {
-        let output = cluster.run_admin(&format!("recover --accept-data-loss --shard {}", shard["id"]));
+        let output =
+            cluster.run_admin(&format!("recover --accept-data-loss --shard {}", shard_ids.join(",")));
         assert!(!output.stdout.contains("no_survivor"), "the shard cannot be restarted: {output:?}");
         if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
     });

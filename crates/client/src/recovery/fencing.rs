@@ -80,20 +80,21 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             inventory.epoch.max(self.epoch).max(used_epoch).compute_next().map_err(|error| error.message)?;
         let destroyed_nodes = inventory.retired_ids.clone();
         let mut fence = RecoveryFence { epoch, command_id, destroyed_nodes, ..RecoveryFence::default() };
+        // A silent node may have recovered a shard that appears stopped, with a range that includes one of `shard_ids`.
         self.map
             .iter_groups()
-            .filter(|shard| shard_ids.contains(&shard.id))
+            .filter(|shard| shard_ids.contains(&shard.id) || self.fences.is_stopped(shard))
             .for_each(|shard| fence.add_shard(shard));
         Ok(Some(fence))
     }
 
     /// Call once the inventory durably has the epoch and the destroyed nodes of `fence`. Plans its shards again, because
-    /// only the state of a stopped replica is final. `decisions` and `shard_id` are those of [`Self::plan_shards`].
+    /// only the state of a stopped replica is final. `decisions` and `shard_ids` are those of [`Self::plan_shards`].
     pub async fn store_fence(
         &self,
         fence: &RecoveryFence,
         mut decisions: Vec<ShardDecision>,
-        shard_id: Option<ShardId>,
+        shard_ids: &[ShardId],
     ) -> Result<Vec<ShardDecision>, String> {
         let body = RequestBody::StoreRecoveryFence(Box::new(fence.clone()));
         let results =
@@ -111,7 +112,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             planner.map.iter_groups().partition(|shard| fence.covers_shard(shard.id, &shard.range.start));
         let stopped_ids = BTreeSet::from_iter(stopped.iter().map(|shard| shard.id));
         planner.served_shards.extend(others.iter().map(|shard| (shard.id, shard.get_era())));
-        let final_decisions = planner.plan_shards(shard_id).await;
+        let final_decisions = planner.plan_shards(shard_ids).await;
         if has_empty_restart(&final_decisions) && !has_empty_restart(&decisions) {
             return Err("the shard's survivor has lost its rows since the first inspection".into());
         }

@@ -249,13 +249,17 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         self.served_shards.contains(&(shard.id, shard.get_era())) && !self.fences.is_stopped(shard)
     }
 
-    /// Plans `shard_id`, which restarts without rows if no node has any, or else every shard without a leader.
-    pub async fn plan_shards(&self, shard_id: Option<ShardId>) -> Vec<ShardDecision> {
-        if let Some(shard_id) = shard_id {
-            return match self.plan_shard(shard_id).await {
-                Ok(RecoveryDecision::NoSurvivor) => vec![(shard_id, self.plan_empty_shard(shard_id).await)],
-                decision => vec![(shard_id, decision)],
+    /// Plans `shard_ids`, each of which restarts without rows if no node has any. An empty list stands for every shard
+    /// without a leader.
+    pub async fn plan_shards(&self, shard_ids: &[ShardId]) -> Vec<ShardDecision> {
+        if !shard_ids.is_empty() {
+            let plan_named_shard = async |shard_id| match self.plan_shard(shard_id).await {
+                Ok(RecoveryDecision::NoSurvivor) => (shard_id, self.plan_empty_shard(shard_id).await),
+                decision => (shard_id, decision),
             };
+            let decisions =
+                stream::iter(BTreeSet::from_iter(shard_ids.iter().copied())).map(plan_named_shard);
+            return decisions.buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
         }
         let shards = stream::iter(self.map.iter_groups().filter(|shard| !self.is_served(shard)));
         let decisions = shards.map(async |shard| (shard.id, self.plan_shard(shard.id).await));
@@ -618,7 +622,7 @@ mod tests {
             let planner =
                 RecoveryPlanner::inspect_cluster(&call_node, node_ids.iter().copied().map(NodeId).collect());
             let planner = planner.now_or_never().unwrap().unwrap();
-            planner.build_fence(&inventory, &planner.plan_shards(Some(ShardId(1))).now_or_never().unwrap(), 1)
+            planner.build_fence(&inventory, &planner.plan_shards(&[ShardId(1)]).now_or_never().unwrap(), 1)
         };
         assert_eq!(build_fence(&[1, 2, 3, 4, 5], &[]), Ok(None));
         let error = build_fence(&[1, 2, 3], &[]).expect_err("the plan overrides the quorum on nodes 4 and 5");
@@ -642,13 +646,14 @@ mod tests {
                 RequestBody::GetRecoveryState => Reply::RecoveryState(Box::default()),
                 RequestBody::GetMap { .. } => Reply::Map(map.clone().into()),
                 RequestBody::InspectReplica { .. } => Reply::Inspection(Box::default()),
-                RequestBody::RecoverOldRows(_) => Reply::Done,
+                RequestBody::RecoverOldRows(order) if order.is_empty => Reply::Done,
+                RequestBody::RecoverOldRows(_) => return Err(Error::invalid_argument("no old rows")),
                 _ => Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers: Box::default() },
             })
         };
         let planner = RecoveryPlanner::inspect_cluster(call_node, [1, 2, 3].map(NodeId).into());
         let planner = planner.now_or_never().unwrap().unwrap();
-        let decisions = planner.plan_shards(Some(ShardId(1))).now_or_never().unwrap();
+        let decisions = planner.plan_shards(&[ShardId(1)]).now_or_never().unwrap();
         // Only the inventory has node 7.
         for (retired_ids, is_accepted) in [(&[4][..], false), (&[7], false), (&[4, 7], true)] {
             let inventory = RecoveryInventory {
@@ -659,6 +664,46 @@ mod tests {
             let result = planner.build_fence(&inventory, &decisions, 1).map(|fence| fence.is_some());
             assert_eq!(result.clone().ok(), is_accepted.then_some(true), "{retired_ids:?}: {result:?}");
         }
+    }
+
+    /// Node 3 is silent. It may have recovered shard 1 in epoch 5 with the range of shard 2, whose split it had missed.
+    #[test]
+    fn stop_unknown_recovery_of_parent_when_recovering_only_its_child() {
+        let nodes =
+            [1, 2, 3].map(|id| NodeInfo { id: NodeId(id), zone: id.to_string(), address: String::new() });
+        let shards = vec![build_descriptor(1, 2, Some(2)), build_descriptor(2, 2, None)];
+        let map = ClusterMap { nodes: nodes.into(), shards, ..Default::default() };
+        let epoch = RecoveryEpoch(5);
+        let parent = build_descriptor(1, epoch.get_era() << zonemeta_protocol::ERA_SHIFT, None);
+        let mut state = RecoveryState { highest_epoch: epoch, ..Default::default() };
+        let ranges = vec![parent.range.clone()];
+        state.fences.insert_fence(zonemeta_protocol::RecoveryFence {
+            epoch,
+            command_id: 1,
+            ranges,
+            ..Default::default()
+        });
+        let call_node = async |_, body| {
+            let replica = ReplicaInspection {
+                descriptor: map.shards[1].clone(),
+                is_complete: true,
+                ..Default::default()
+            };
+            Ok(match body {
+                RequestBody::GetRecoveryState => Reply::RecoveryState(state.clone().into()),
+                RequestBody::GetMap { .. } => Reply::Map(map.clone().into()),
+                RequestBody::InspectReplica { .. } => {
+                    Reply::Inspection(NodeInspection { replica: Some(replica), ..Default::default() }.into())
+                }
+                _ => Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers: Box::default() },
+            })
+        };
+        let planner = RecoveryPlanner::inspect_cluster(call_node, [1, 2].map(NodeId).into());
+        let planner = planner.now_or_never().unwrap().unwrap();
+        let decisions = planner.plan_shards(&[ShardId(2)]).now_or_never().unwrap();
+        let mut fences = state.fences.clone();
+        fences.insert_fence(planner.build_fence(&Default::default(), &decisions, 2).unwrap().unwrap());
+        assert!(fences.is_stopped(&parent), "two shards may serve the range of shard 2: {fences:?}");
     }
 
     #[test]

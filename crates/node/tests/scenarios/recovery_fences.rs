@@ -33,9 +33,9 @@ fn run_recovery(
     };
     let procedure = std::pin::pin!(async {
         let planner = RecoveryPlanner::inspect_cluster(&call_node, node_ids).await?;
-        let decisions = planner.plan_shards(Some(SHARD)).await;
+        let decisions = planner.plan_shards(&[SHARD]).await;
         let fence = planner.build_fence(&inventory, &decisions, command_id)?.ok_or("no shard is planned")?;
-        let (_, decision) = planner.store_fence(&fence, decisions, Some(SHARD)).await?.remove(0);
+        let (_, decision) = planner.store_fence(&fence, decisions, &[SHARD]).await?.remove(0);
         let RecoveryDecision::Recover(plan) = decision? else { panic!("the stopped shard has no plan") };
         call_node(plan.survivor, plan.build_order_request()).await.map(drop).map_err(|error| error.message)
     });

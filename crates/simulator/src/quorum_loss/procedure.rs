@@ -84,11 +84,11 @@ impl World {
         };
         let plan_shards = async {
             let planner = RecoveryPlanner::inspect_cluster(call_node, node_ids).await?;
-            let mut decisions = planner.plan_shards(None).await;
+            let mut decisions = planner.plan_shards(&[]).await;
             if let Some(fence) = planner.build_fence(inventory, &decisions, command_id)? {
                 tracing::info!("storing {fence:?}");
                 inventory.epoch = fence.epoch;
-                decisions = planner.store_fence(&fence, decisions, None).await?;
+                decisions = planner.store_fence(&fence, decisions, &[]).await?;
                 if world.borrow_mut().random.draw_bool(0.2) {
                     return Err("the command was killed after it had stored its fence".to_owned());
                 }
