@@ -447,6 +447,10 @@ fn recover_shards_in_migrated_cluster_while_controller_waits_for_lost_voter() {
     pids.for_each(|pid| send_signal(pid, Signal::STOP));
     (0..3).for_each(|index| cluster.kill_node(index));
     drop(process);
+    let config_paths = cluster.nodes.iter().map(|node| Path::new(node.command.last().unwrap()));
+    for config_path in config_paths.chain([path.as_path()]) {
+        fs::remove_dir_all(NodeConfig::load(config_path).unwrap().get_runtime_directory()).unwrap();
+    }
     cluster.restart_node(0);
     let is_controller_moved = get_array(&status["controller"]["voters"]).contains(&json!(4));
     let _process = is_controller_moved.then(|| start_node(&path));
