@@ -39,7 +39,7 @@ A voter is *absent* from its node's failure or the announcement of its stop, unt
 of a wiped disk. Standbys in its zone are due after 1.9 s, which a process restart can beat, and at once for a stop. Those in the other zones are still due after 15 s of downtime.
 
 The search has no state but the time at which each candidate became a peer. A stopping node runs the same search, and waits only while it can succeed. That needs
-no new message, and a zone that stops as a whole waits for nothing. Only the leader knows of a refusal by a drained node, so the wait also ends after 6 s.
+no new message, and a zone that stops as a whole waits for nothing. Only the leader knows of a refusal, so the wait also ends after 6 s.
 
 A lossy voter gets no standbys in its zone. If that zone drops large packets, an idle node there looks healthy until the shard needs it.
 
@@ -71,3 +71,24 @@ On four cores of a busy machine, one run each.
 | The tester's script | 0 of 144 shards unwritable, and all writable within 0.6 s |
 | Twelve idle processes, eight zone losses: directly after a graceful stop, 5 s after a crash, and each of these 0.2 to 1.4 s into the restart | All 192 shards writable within 0.4 to 0.9 s |
 | `zonemeta-simulator --churn`, 1,000 seeds with three zone losses each | Seed 947 failed. After its fix, seeds 900 to 1,899 passed |
+
+## Review
+
+By a model that did not write the code. It found no lost write, and no quorum within one zone.
+
+| Check | Result |
+|---|---|
+| 720 scenarios. Each zone is lost after each entry of B's return, its wipe, its move onto a standby's node or another, and a move of A or C | Writable within 3 s, with every value |
+| 540 scenarios. During B's return, wipe or move onto a standby's node, zone b commits with one partner, which fails. Each node of zone b is then at random kept, wiped, or restored to one of three times | No value lost. Writable once the partner returned |
+| 144 scenarios. After each entry of a [split during an outage](splits-during-outage.md), one surviving zone reboots, is wiped or is restored, the other voter fails, and the lost zone returns | Every value readable once that voter returned |
+| Nine processes at cluster version 6, four of them 0.3.0, with `failure_domain` on the others. A node stops, its zone fails, shards split, and another node fails | No standby in the absent voter's zone, no logged error, and 144 of 144 values. Only upgraded leaders split |
+| Nine processes without load, three zone losses | 0.4, 1.2 and 1.1 s. 0.3.0 took 0.4, 1.1 and 1.1 s |
+| A zone stops gracefully: at once, staggered, and one node at a time | 0.7 to 1.1 s per node. 0.3.0 took 0.7 to 0.9 s |
+
+The scenarios took minutes, and were not kept.
+
+**Found: the search selected drained nodes.** After `admin drain` of a whole zone, its first stop took 6.7 s, against 0.7 s in 0.3.0. It waited for standbys that its neighbors refused.
+Each new leader also gave up working standbys for those neighbors, which left its shard without any for a moment.
+
+The controller's directives now list the drained nodes, and every search skips them. That stop takes 0.7 s. Heartbeats would need no controller, but cannot gain a field beside 0.3.0.
+The refusal remains for a node without directives, and for candidates that a decommission has emptied.

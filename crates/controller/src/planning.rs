@@ -150,6 +150,7 @@ impl ControlMachine {
             report_delay_ms: report_delay.as_millis() as u32,
             max_repair_bytes_per_second: self.settings.max_repair_mib_s.map(|rate| u64::from(rate) << 20),
             is_drained: self.is_drained(report.node_id),
+            drained_nodes: self.topology.drained_nodes.iter().copied().collect(),
         })
     }
 

@@ -55,6 +55,8 @@ pub(crate) struct Topology {
     versions: BTreeMap<Subject, u64>,
     /// A client may still have them among its endpoints.
     pub removed_addresses: BTreeSet<String>,
+    /// The nodes in [`NodeMode::Drained`].
+    pub drained_nodes: BTreeSet<NodeId>,
     /// The generations that were found not to be newer since the map last changed. A search of a large map takes a
     /// dozen cache misses, and every report repeats it for each shard.
     known_generations: FxHashMap<ShardId, u64>,
@@ -67,6 +69,7 @@ impl Topology {
             changes: BTreeMap::new(),
             versions: BTreeMap::new(),
             removed_addresses: BTreeSet::new(),
+            drained_nodes: BTreeSet::new(),
             known_generations: FxHashMap::default(),
         }
     }
@@ -84,12 +87,16 @@ impl Topology {
         self.removed_addresses.extend(removed_nodes.map(|node| node.address.clone()));
         Arc::make_mut(&mut self.map).apply_delta(delta);
         for (version, change) in changes {
-            if let MapChange::FailureDomain(change) = &change {
-                Arc::make_mut(&mut self.map).failure_domains.insert_change(
-                    version,
-                    change.node_id,
-                    change.name.clone(),
-                );
+            match &change {
+                MapChange::Node { info, mode: NodeMode::Drained } => _ = self.drained_nodes.insert(info.id),
+                MapChange::Node { info: NodeInfo { id, .. }, .. } | MapChange::RemovedNode(id) => {
+                    self.drained_nodes.remove(id);
+                }
+                MapChange::FailureDomain(change) => {
+                    let domains = &mut Arc::make_mut(&mut self.map).failure_domains;
+                    domains.insert_change(version, change.node_id, change.name.clone());
+                }
+                MapChange::Shard(_) => {}
             }
             if let Some(previous) = self.versions.insert(change.get_subject(), version) {
                 self.changes.remove(&previous);

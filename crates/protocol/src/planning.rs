@@ -113,6 +113,9 @@ pub struct Directives {
     pub max_repair_bytes_per_second: Option<u64>,
     /// Whether the operator has drained the node, or its decommission has moved all its replicas.
     pub is_drained: bool,
+    /// Every node that the operator has drained, in the order of IDs.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub drained_nodes: Vec<NodeId>,
 }
 
 #[cfg(test)]

@@ -81,6 +81,8 @@ pub struct ReplicaContext {
     pub write_pressure: f64,
     /// Whether the operator has drained the node. The shards' preference orders then name the next leaders.
     pub is_drained: bool,
+    /// Sorted. Empty until the controller has answered a report, so a drained node must also refuse standbys itself.
+    pub drained_nodes: Vec<NodeId>,
 
     pub tombstones: Arc<ReplicaTombstones>,
     pub rollback: RollbackChecks,
@@ -144,6 +146,7 @@ impl ReplicaContext {
             cluster_version: 0,
             write_pressure: 0.0,
             is_drained: false,
+            drained_nodes: Vec::new(),
             tombstones: Arc::default(),
             rollback: RollbackChecks::default(),
             recovery: Default::default(),

@@ -75,7 +75,7 @@ pub(crate) enum MembershipChange {
     LeaveJoint,
     /// Its commit shows that a majority has synced the commit of `LeaveJoint`.
     ConfirmPromotion,
-    /// One on each of `nodes`, which are in the zones of the other two voters.
+    /// One on each of `nodes`, which are both in the zone of `absent`, or in those of the other two voters.
     AddStandbys {
         absent: ReplicaId,
         nodes: [(NodeId, DiskId); 2],

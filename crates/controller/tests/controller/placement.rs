@@ -313,6 +313,8 @@ fn tell_only_a_drained_node_that_it_is_drained() {
         let change = ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode };
         controller.change_cluster(change).unwrap();
         assert_eq!([1, 2].map(|node_id| controller.send_report(node_id, 1, &[]).is_drained), expected);
+        let expected_ids = Vec::from_iter(expected[0].then_some(NodeId(1)));
+        assert_eq!(controller.send_report(2, 1, &[]).drained_nodes, expected_ids);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_node::NodeSettings;
-use zonemeta_protocol::{MIN_WIRE_VERSION, NodeId};
+use zonemeta_protocol::{Directives, MIN_WIRE_VERSION, NodeId};
 
 use crate::drain::is_drained;
 use crate::harness::*;
@@ -236,4 +236,39 @@ fn move_standbys_to_a_zone_that_returns_without_its_voter() {
     wait_for_standbys(&mut cluster, neighbors.into());
     assert_survival_of_zone_loss(&mut cluster, &[others[0], survivors[0]]);
     assert_recovery_without_standbys(&mut cluster);
+}
+
+/// Sends every node what the controller answers to each report.
+fn announce_drained_zone(Zones { cluster, voter, neighbors, .. }: &mut Zones) {
+    let drained_nodes = [*voter, neighbors[0], neighbors[1]];
+    for node_id in cluster.list_node_ids() {
+        let is_drained = drained_nodes.contains(&node_id);
+        let directives = Directives { is_drained, drained_nodes: drained_nodes.into(), ..Default::default() };
+        cluster.send_directives(node_id, directives);
+    }
+}
+
+#[test]
+fn wait_for_no_standbys_in_a_drained_zone() {
+    let mut zones = start_zones(|_| ());
+    announce_drained_zone(&mut zones);
+    let duration = stop_gracefully(&mut zones.cluster, &[zones.voter]);
+    assert!(duration < 1500 * MILLISECOND, "duration={duration:?}");
+}
+
+/// A new leader knows of no earlier refusal.
+#[test]
+fn give_up_no_standbys_for_drained_nodes() {
+    let mut zones = start_zones(|_| ());
+    let survivors = zones.others.map(|node_id| zones.cluster.add_node(node_id));
+    announce_drained_zone(&mut zones);
+    zones.cluster[zones.voter].power_off();
+    wait_for_standbys(&mut zones.cluster, survivors.into());
+    zones.cluster[zones.others[0]].cycle_power();
+    zones.cluster.run_for(2 * SECOND);
+    announce_drained_zone(&mut zones);
+    zones.cluster.assert_throughout(10 * SECOND, "the standbys stay", |cluster| {
+        cluster.find_leader(SHARD).is_none() || list_standbys(cluster).len() == 2
+    });
+    assert_eq!(list_standbys(&zones.cluster).len(), 2);
 }

@@ -98,7 +98,9 @@ impl ReplicaContext {
             self.map.find_node(voter_node).into_iter().flat_map(|node| self.map.iter_zone_neighbors(node));
         neighbors
             .map(|node| node.id)
-            .filter(|&id| id != self.node_id && !is_excluded(id))
+            .filter(|&id| {
+                id != self.node_id && self.drained_nodes.binary_search(&id).is_err() && !is_excluded(id)
+            })
             .take(max_count)
             .collect()
     }
