@@ -17,8 +17,11 @@ other known issues, existed only at version 5, where nothing new could be sent o
 ## Why the marker is enough
 
 The controller's first leader after the migration has a complete replica from before it, so its directory has the marker. A voter that is wiped
-afterwards gets its rows from such a leader. If a recovery loses the version row, the next leader with a marker stores later counters, which only
+afterwards gets its rows from such a leader. If a recovery loses the row of `legacy_counters`, the next leader with a marker stores later counters, which only
 refuses more imports. A directory of 0.2.0 whose version file is corrupt at that very start gets no marker; the next leader with one makes up for it.
+
+The first version tested for the version row instead. A review found that a rebuilt voter could lead before that row committed, and store it at `admin upgrade`, so that no later leader
+stored the counters. While such a voter leads, they are still missing.
 
 ## Traps
 

@@ -411,10 +411,9 @@ impl ControlMachine {
         (self.catalog.era, self.reconciliation.completed_era) = stored.eras;
         self.catalog.recovered_at_ms = stored.recovered_at_ms;
         self.catalog.legacy_counters = stored.legacy_counters;
-        if self.is_migrated && stored.cluster_version.is_none() {
+        if self.is_migrated && self.catalog.legacy_counters.map_version == 0 {
             self.catalog.legacy_counters = self.catalog.counters;
             self.write_row(rows::encode_legacy_counters(&self.catalog.counters));
-            self.write_row(rows::encode_cluster_version(self.cluster_version));
         }
         self.pending_fences.extend(stored.pending_fences);
         self.topology.insert_changes(stored.map_changes);
