@@ -48,7 +48,6 @@ pub struct ObjectSettings {
     pub memory: RequestMemory,
 }
 
-#[expect(clippy::large_enum_variant, reason = "each result is boxed as a ReadOutput")]
 pub(crate) enum ReadResult {
     Buckets(BucketTable, StoredPolicy),
     Reply(ReplyId, Reserved<Reply>),

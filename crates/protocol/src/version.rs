@@ -37,6 +37,8 @@ pub enum Feature {
     /// `update_bucket`, and the descriptors in a reconciliation.
     BucketSettings,
     RecoveryEpochs,
+    /// A fence raises the version of the node that stores it.
+    RecoveryFences,
     /// Also the retention periods as cluster settings.
     GarbageHolds,
     /// [`crate::WriteOutcome::MarkerDeleted`].

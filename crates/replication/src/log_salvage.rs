@@ -105,9 +105,10 @@ mod tests {
     fn encode_append(first_index: u64, key: u8, commit_index: u64) -> Vec<u8> {
         let mut builder = WriteBatchBuilder::default();
         builder.put_row(&[key], &[]);
-        let data = codec::encode(&Command::ChangeRows { machine_state: &[], batch: &builder.take_batch().0 });
+        let data =
+            codec::encode_stored(&Command::ChangeRows { machine_state: &[], batch: &builder.take_batch().0 });
         let entries = vec![StoredEntry { term: 1, is_membership_change: false, data: data.into() }];
-        codec::encode(&LogRecord::Replica(ReplicaRecord {
+        codec::encode_stored(&LogRecord::Replica(ReplicaRecord {
             shard_id: ShardId(1),
             replica_id: ReplicaId(1 << 16 | 1),
             vote_state: VoteState { commit_index, ..VoteState::default() },

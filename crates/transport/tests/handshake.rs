@@ -71,7 +71,7 @@ async fn connect_to_newer_build_while_version_ranges_overlap() {
         (&client, WIRE_VERSION, next, true),
         (&client, next, next, false),
     ] {
-        let remote = Hello { wire_version: next, min_wire_version, cluster_version, ..node.clone() };
+        let remote = Hello { wire_version: next, min_wire_version, cluster_version, ..member.clone() };
         let (first, second) = open_socket_pair().await;
         let results = tokio::join!(accept(first, local, None), accept(second, &remote, None));
         assert_eq!([results.0.is_ok(), results.1.is_ok()], [is_compatible; 2], "{local:?} and {remote:?}");

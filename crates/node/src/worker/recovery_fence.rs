@@ -138,7 +138,7 @@ impl Worker {
     /// Call on worker 0. Only raises the cluster version if that is too low: a cluster without a quorum cannot upgrade
     /// otherwise. The sender repeats `fence`.
     fn insert_fence(&mut self, fence: RecoveryFence) {
-        let min_version = Feature::TaggedMessages.get_min_version();
+        let min_version = Feature::RecoveryFences.get_min_version();
         if self.node.map.get_cluster_version() < min_version {
             return self.adopt_cluster_version(min_version);
         }

@@ -375,7 +375,9 @@ pub fn build_answer(outcome: WriteOutcome) -> Answer {
 #[track_caller]
 pub fn get_version(answer: Answer) -> u64 {
     match answer {
-        Ok(Reply::Outcome(WriteOutcome::Committed { version, .. })) => version,
+        Ok(Reply::Outcome(
+            WriteOutcome::Committed { version, .. } | WriteOutcome::MarkerDeleted { version },
+        )) => version,
         answer => panic!("answer is {answer:?}; expected a committed write"),
     }
 }
