@@ -107,7 +107,7 @@ def test_repeat_only_the_unfinished_requests_of_a_batch(node):
     results = [WRITTEN, build_error("outcome_unknown"), build_error("precondition_failed")]
     node.responses = [{"results": results}, {"results": [WRITTEN]}]
     results = node.client.batch_delete_objects(zonemeta.Delete("photos", key) for key in "abc")
-    assert [type(result) for result in results] == [zonemeta.Written, zonemeta.Written, zonemeta.PreconditionFailed]
+    assert [type(result) for result in results] == [zonemeta.Deleted, zonemeta.Deleted, zonemeta.PreconditionFailed]
     assert node.bodies[1]["requests"] == [node.bodies[0]["requests"][1]]
 
 
