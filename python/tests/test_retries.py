@@ -12,6 +12,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 
 import zonemeta
+from zonemeta.types import Deleted
 
 WRITTEN = {"version": 1}
 LOST = None
@@ -107,7 +108,7 @@ def test_repeat_only_the_unfinished_requests_of_a_batch(node):
     results = [WRITTEN, build_error("outcome_unknown"), build_error("precondition_failed")]
     node.responses = [{"results": results}, {"results": [WRITTEN]}]
     results = node.client.batch_delete_objects(zonemeta.Delete("photos", key) for key in "abc")
-    assert [type(result) for result in results] == [zonemeta.Deleted, zonemeta.Deleted, zonemeta.PreconditionFailed]
+    assert [type(result) for result in results] == [Deleted, Deleted, zonemeta.PreconditionFailed]
     assert node.bodies[1]["requests"] == [node.bodies[0]["requests"][1]]
 
 
