@@ -98,7 +98,11 @@ impl ObjectMachine {
                 self.replace_version(position, before, None);
                 if let Some(row) = promoted {
                     self.write_history_row(position, row.packed.stamp.version, None);
-                    self.write_record_row(position, Some(Bytes::copy_from_slice(row.value)));
+                    let value = match before.row.find_promoted_bytes(row)? {
+                        Some(relocated) => replace_relocated_bytes(row.value, &relocated)?,
+                        None => Bytes::copy_from_slice(row.value),
+                    };
+                    self.write_record_row(position, Some(value));
                 }
                 list_released(before.row, &[])
             }

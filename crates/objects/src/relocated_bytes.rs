@@ -44,20 +44,24 @@ fn hash_blob_id(location: &Location) -> Location {
 }
 
 impl RelocatedBytes {
-    pub fn add_locations(self, released: &[Location]) -> RelocatedBytes {
+    pub fn add_locations(mut self, released: &[Location]) -> RelocatedBytes {
+        match &mut self {
+            Self::Fingerprints(fingerprints) => fingerprints.extend(released.iter().map(hash_blob_id)),
+            Self::Volumes(volume_ids) => {
+                volume_ids.extend(released.iter().map(|location| location.volume_id))
+            }
+            Self::Unknown => {}
+        }
+        self.limit_size()
+    }
+
+    fn limit_size(self) -> RelocatedBytes {
         match self {
-            Self::Fingerprints(mut fingerprints) => {
-                fingerprints.extend(released.iter().map(hash_blob_id));
-                if fingerprints.len() > MAX_ENTRY_COUNT {
-                    return Self::Volumes(BTreeSet::new()).add_locations(&fingerprints);
-                }
-                Self::Fingerprints(fingerprints)
+            Self::Fingerprints(fingerprints) if fingerprints.len() > MAX_ENTRY_COUNT => {
+                Self::Volumes(BTreeSet::new()).add_locations(&fingerprints)
             }
-            Self::Volumes(mut volume_ids) => {
-                volume_ids.extend(released.iter().map(|location| location.volume_id));
-                if volume_ids.len() > MAX_ENTRY_COUNT { Self::Unknown } else { Self::Volumes(volume_ids) }
-            }
-            Self::Unknown => Self::Unknown,
+            Self::Volumes(volume_ids) if volume_ids.len() > MAX_ENTRY_COUNT => Self::Unknown,
+            relocated => relocated,
         }
     }
 }
@@ -102,5 +106,26 @@ impl RecordRow<'_> {
             }
             RelocatedBytes::Volumes(_) | RelocatedBytes::Unknown => None,
         })
+    }
+
+    /// Returns what the older version `promoted` must keep once it replaces this deleted one, or `None` for no change.
+    pub(crate) fn find_promoted_bytes(
+        &self,
+        promoted: &RecordRow<'_>,
+    ) -> StorageResult<Option<RelocatedBytes>> {
+        use RelocatedBytes::{Fingerprints, Unknown, Volumes};
+        let Some(relocated) = self.decode_relocated_bytes()? else { return Ok(None) };
+        Ok(Some(match (promoted.decode_relocated_bytes()?.unwrap_or_default(), relocated) {
+            (Unknown, _) | (_, Unknown) => Unknown,
+            (Fingerprints(older), Fingerprints(mut newer)) => {
+                let inherited = BTreeSet::from_iter(&older);
+                newer.retain(|fingerprint| !inherited.contains(fingerprint));
+                Fingerprints([older, newer].concat()).limit_size()
+            }
+            (Volumes(older), Volumes(newer)) => Volumes(&older | &newer).limit_size(),
+            (volumes, Fingerprints(fingerprints)) | (Fingerprints(fingerprints), volumes) => {
+                volumes.add_locations(&fingerprints)
+            }
+        }))
     }
 }

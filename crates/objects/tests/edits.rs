@@ -165,6 +165,29 @@ fn refuse_the_earlier_locations_of_a_noncurrent_version() {
 }
 
 #[test]
+fn refuse_the_earlier_locations_of_a_noncurrent_version_after_a_promotion() {
+    // The second count exceeds the limit on fingerprints.
+    for blob_count in [1, 10_000] {
+        let mut key = TestKey::new(true, &build_blobs(1, 0..blob_count));
+        key.relocate_record(&build_locations([2]));
+        let first = key.get_record();
+        assert!(key.try_put(&build_locations([3])));
+        let condition = Condition::IfVersion(key.get_record().version);
+        assert!(key.try_put(&build_blobs(4, 0..blob_count)));
+        key.relocate_record(&build_locations([5]));
+        key.relocate_version(&first, &build_locations([6]));
+        let version = key.get_record().version;
+        assert!(key.try_write(Condition::None, Mutation::DeleteVersion { version }));
+        assert!(!key.try_write(condition, Mutation::Put(first.content)), "blob_count={blob_count}");
+
+        let row_bytes = key.get_row_bytes();
+        let version = get_version(key.execute_write(condition, build_mutation(&build_locations([6]))));
+        assert!(key.try_write(Condition::None, Mutation::DeleteVersion { version }));
+        assert_eq!(key.get_row_bytes(), row_bytes);
+    }
+}
+
+#[test]
 fn refuse_a_completion_with_released_bytes_and_keep_its_upload() {
     let mut key = TestKey::new(false, &build_locations([1]));
     let upload_id =

@@ -137,8 +137,11 @@ impl KeyState {
                 for &location in if current == Some(*version) { &released } else { &dropped } {
                     *stored.relocated.entry(location.clone()).or_default() |= is_upgraded;
                 }
-            } else if let Some((_, old)) = previous.find_record(None).filter(|_| current == Some(*version)) {
-                stored.relocated.clone_from(&old.relocated);
+            }
+            if let Some((_, old)) = previous.find_record(None).filter(|_| current == Some(*version)) {
+                for (location, is_recorded) in &old.relocated {
+                    *stored.relocated.entry(location.clone()).or_default() |= is_recorded;
+                }
             }
         }
     }
