@@ -124,7 +124,8 @@ impl ObjectMachine {
     pub(crate) fn tick_policy(&mut self, context: &mut MachineContext<'_>) {
         let is_needed = self.needs_policy(context) && !self.needs_reconciliation(context);
         // No outcome expires before the policy is loaded.
-        if (is_needed || self.sweep.oldest_ms.is_some()) && self.start_loading(context) && is_needed {
+        let is_loaded = (is_needed || self.sweep.oldest_ms.is_some()) && self.start_loading(context);
+        if is_needed && is_loaded {
             self.report_policy(context);
         }
     }
