@@ -63,3 +63,8 @@ Deliberate bugs, each in 300 seeds of the simulator. A unit test also fails for 
 | A split copies no settings | 1 |
 | No override after a disk read | 0 |
 | A recovered shard gets no settings | 0 |
+
+## Review
+
+A model that had not written the code read the override, the broadcast, splits, the exchange of pages and the restart of lost deletions, and found no bug.
+On real nodes with one killed, 100 puts through a 0.3.0 proxy that had cached the bucket released nothing after the update. Recoveries were only read.

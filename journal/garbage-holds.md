@@ -50,3 +50,9 @@ So the creation of a held name waits until every shard holds all future IDs, and
 - An import into another cluster cannot see an early release. That is what `--accept-data-loss` accepts.
 - A pipe shows its `end` line last, so the check at the start uses the header's time, which is earlier by the export's duration.
 - A hold's start does not move. To advance it, create a second hold, narrow the backup's record, and release the first.
+
+## Review
+
+A model that had not written the code read both paths that list garbage, splits, leader changes, recoveries, the upgrade, the retention periods, the export and the import. It found no early release.
+On three real nodes, a hold kept its garbage across five splits, the bucket's deletion and restore, and a killed node, with `min_age_ms` 0 through a proxy of 0.3.0.
+After its release, an import and `--resume` were refused. Recoveries and wrong clocks were only read.

@@ -62,3 +62,17 @@ record. The relocation of an old version therefore also rewrites the current row
   the model, and `relocate_object`.
 - I had not expected `update_metadata` to touch imports. They accepted a later revision only with equal metadata, so after one update in the source
   they would have skipped each later relocation, and kept locations that the source collects.
+
+## Review
+
+A model that had not written the code read the row format, each write that touches it, and the path of each condition from every interface.
+
+| Finding | Evidence | Result |
+|---|---|---|
+| gRPC skips unknown fields, so a node or proxy of 0.3.0 drops `if_revision` and `if_latest_version` | A purge through a real 0.3.0 proxy deleted a restored object. Over HTTP, that proxy refused it | An upgrade step. This release rejects unknown fields, so later conditions are safe |
+| The delete of the current version dropped the fingerprints of other versions. A restore by get and put then named released bytes, even with `if_version` | `refuse_the_earlier_locations_of_a_noncurrent_version_after_a_promotion` | The promoted version takes them over |
+
+0.3.0 fails only on an unknown method, or on a known field number with another wire type. The first would duplicate five methods. The second
+needs a field that 0.3.0 can do without: only `timeout_ms` is one, and a delete has two new conditions.
+
+Still not covered: a version that is relocated behind a marker records that only in its own row, so a newer version that is then restored lacks those fingerprints.

@@ -4,6 +4,7 @@ mod convert;
 mod size_limit;
 mod status;
 mod unary;
+mod unknown_fields;
 
 #[allow(missing_docs, clippy::large_enum_variant, reason = "generated code")]
 pub mod proto {

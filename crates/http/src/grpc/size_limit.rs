@@ -13,7 +13,7 @@ const MAX_FIELD_COUNT: usize = 2 * MAX_LOCATION_COUNT;
 const MAX_BATCH_FIELD_COUNT: usize = 200_000;
 
 pub(super) fn validate_field_counts(message: &[u8], is_batch: bool) -> Result<(), Error> {
-    let validate_count = |fields: &mut dyn Iterator<Item = &[u8]>, limit| match fields.nth(limit) {
+    let validate_count = |fields: &mut dyn Iterator<Item = (u32, &[u8])>, limit| match fields.nth(limit) {
         Some(_) => {
             Err(Error::invalid_argument(format!("request has more than {limit} fields and list elements")))
         }
@@ -21,7 +21,7 @@ pub(super) fn validate_field_counts(message: &[u8], is_batch: bool) -> Result<()
     };
     validate_count(&mut iter_fields(message), MAX_FIELD_COUNT)?;
     validate_count(
-        &mut iter_fields(message).filter(|_| is_batch).flat_map(iter_fields),
+        &mut iter_fields(message).filter(|_| is_batch).flat_map(|(_, request)| iter_fields(request)),
         MAX_BATCH_FIELD_COUNT,
     )
 }
@@ -40,16 +40,15 @@ pub(super) fn get_single_message(frame: &[u8]) -> Result<&[u8], Error> {
     Ok(message)
 }
 
-/// Yields the content of each length-delimited field, and an empty slice for the others. Ends where the decoder
-/// would fail.
-fn iter_fields(mut message: &[u8]) -> impl Iterator<Item = &[u8]> {
+/// Yields the number of each field, and its content if it is length-delimited. Ends where the decoder would fail.
+pub(super) fn iter_fields(mut message: &[u8]) -> impl Iterator<Item = (u32, &[u8])> {
     std::iter::from_fn(move || match decode_key(&mut message).ok()? {
-        (_, WireType::LengthDelimited) => {
+        (tag, WireType::LengthDelimited) => {
             let length = decode_varint(&mut message).ok()?;
-            message.split_off(..usize::try_from(length).ok()?)
+            Some((tag, message.split_off(..usize::try_from(length).ok()?)?))
         }
         (tag, wire_type) => {
-            skip_field(wire_type, tag, &mut message, DecodeContext::default()).ok().map(|()| &[][..])
+            skip_field(wire_type, tag, &mut message, DecodeContext::default()).ok().map(|()| (tag, &[][..]))
         }
     })
 }

@@ -20,6 +20,7 @@ use zonemeta_protocol::Error;
 
 use super::size_limit::{FRAME_HEADER_BYTES, get_single_message, validate_field_counts};
 use super::status::build_status;
+use super::unknown_fields::reject_unknown_fields;
 use super::{Convert, SERVICE_NAME, find_method};
 use crate::body::BufferedBody;
 use crate::budgets::get_budgets;
@@ -102,6 +103,7 @@ async fn serve_method(
     let parse_call = |frame: &[u8]| {
         let message = get_single_message(frame)?;
         validate_field_counts(message, is_batch)?;
+        reject_unknown_fields(method.name, message)?;
         (method.decode_request)(message)
     };
     let body = serve_call(&connection, bytes, parse_call, method.encode_response).await?;
