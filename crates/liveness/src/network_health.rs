@@ -26,6 +26,8 @@ const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(120);
 pub(crate) struct NetworkHealth {
     pub is_lossy: bool,
     pub is_congested: bool,
+    /// Since when `is_lossy` or `is_congested` has been set.
+    pub impaired_since: Option<MonotonicTime>,
     /// The queueing delay that all live links share.
     pub local_delay: Duration,
     /// Whether loss has reached half of the threshold.
@@ -58,6 +60,11 @@ impl NetworkHealth {
         if self.has_loss && peers.iter().any(|peer| peer.is_live && peer.is_lossy) {
             self.shared_loss_until = now + LOSS_RECOVERY_TIME;
         }
+    }
+
+    pub fn update_impaired_time(&mut self, now: MonotonicTime) {
+        self.impaired_since =
+            self.impaired_since.or(Some(now)).filter(|_| self.is_lossy || self.is_congested);
     }
 
     /// Heartbeats yield packets to requests while every link of this node queues.

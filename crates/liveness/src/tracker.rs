@@ -231,6 +231,7 @@ impl Liveness {
         let shard_gap_count = self.workers.iter().map(|worker| worker.shard_gap_count).fold(0, u8::max);
         self.network.update_loss(now, &self.view.peers, &gap_counts, shard_gap_count);
         self.network.update_congestion(now, &self.view.peers);
+        self.network.update_impaired_time(now);
     }
 
     fn update_local_health(&mut self, now: MonotonicTime) {
@@ -279,6 +280,7 @@ impl Liveness {
             drain_started_at: self.view.drain_started_at,
             is_lossy: self.network.is_lossy,
             is_congested: self.network.is_congested,
+            network_impaired_since: self.network.impaired_since,
             local_delay: self.network.local_delay,
             disk: self.get_disk_condition(),
             processor: self.shedding.condition,

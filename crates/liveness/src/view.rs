@@ -36,6 +36,8 @@ pub struct PeerView {
     pub starting_until: MonotonicTime,
     /// Since when the peer has been live, and neither lossy nor congested.
     pub healthy_since: Option<MonotonicTime>,
+    /// When this incarnation last became live again after a failure.
+    pub returned_at: Option<MonotonicTime>,
     /// How often `healthy_since` has ended in this incarnation, without a long healthy period in between.
     pub failure_count: u8,
     /// The network's round trip time, without the time spent in either host. It ignores a burst.
@@ -55,6 +57,8 @@ pub struct PeerView {
     pub heard_at: MonotonicTime,
     /// When the latest heartbeat with a new echo arrived, healthy or not.
     pub echoed_at: MonotonicTime,
+    /// The latest local send time that `incarnation` has echoed. It orders the peer's incarnations.
+    pub echoed_time: MonotonicTime,
     /// The peer's wall clock minus the local monotonic clock.
     pub wall_offset_ms: i64,
     /// Whether neither node has needed the other for [`SUPPORT_DURATION`], nor did the peer in its latest heartbeat.
@@ -112,6 +116,8 @@ pub struct LivenessView {
     pub is_lossy: bool,
     /// Whether packets queue much longer at this node than at its peers.
     pub is_congested: bool,
+    /// Since when `is_lossy` or `is_congested` has been set.
+    pub network_impaired_since: Option<MonotonicTime>,
     /// The queueing delay that the paths to all live peers share. It arises at this node's own link.
     pub local_delay: Duration,
     pub disk: DiskCondition,

@@ -58,8 +58,6 @@ pub(crate) struct Peer {
     view: PeerView,
     arrival: Option<Arrival>,
     duplicates: DuplicateDetector,
-    /// The latest local send time that `view.incarnation` has echoed. It orders the peer's incarnations.
-    echoed_time: MonotonicTime,
     grant: Option<Grant>,
     /// Whether the peer gets no support although it is live, so that its followers elect other leaders.
     is_support_withheld: bool,
@@ -88,7 +86,6 @@ impl Peer {
             view: PeerView { node_id, added_at: now, witnesses, ..PeerView::default() },
             arrival: None,
             duplicates: DuplicateDetector::default(),
-            echoed_time: MonotonicTime::default(),
             grant: None,
             is_support_withheld: false,
             detector: FailureDetector::default(),
@@ -232,15 +229,15 @@ impl Peer {
             |echo: &Echo| echo.nonce == nonce && (self.view.added_at..=now).contains(&echo.sent_at);
         let Some(echo) = heartbeat.echo.filter(is_current) else { return };
         if self.view.incarnation != Some(incarnation) {
-            if self.view.incarnation.is_some() && echo.sent_at <= self.echoed_time {
+            if self.view.incarnation.is_some() && echo.sent_at <= self.view.echoed_time {
                 return;
             }
-            self.view.incarnation = Some(incarnation);
+            (self.view.incarnation, self.view.returned_at) = (Some(incarnation), None);
             self.detector = FailureDetector::default();
             self.frame_received_at = now;
         }
-        if echo.sent_at > self.echoed_time {
-            (self.echoed_time, self.view.echoed_at) = (echo.sent_at, now);
+        if echo.sent_at > self.view.echoed_time {
+            (self.view.echoed_time, self.view.echoed_at) = (echo.sent_at, now);
             let host_delay = echo.hold_time.saturating_add(heartbeat.socket_delay);
             self.delay.record_round_trip(now, (now - echo.sent_at).saturating_sub(host_delay));
         }
@@ -252,6 +249,9 @@ impl Peer {
             && heartbeat.is_healthy
             && self.is_exchanging_frames(now)
         {
+            if self.detector.get_deadline().is_none() && self.detector.get_failure_count() > 0 {
+                self.view.returned_at = Some(now);
+            }
             let is_impaired = heartbeat.is_lossy || heartbeat.is_congested;
             self.detector.record_echo(now, echo.sent_at, self.delay.get_round_trip(), is_impaired);
             self.is_support_withheld = heartbeat.is_lossy && grantor.is_network_healthy;

@@ -11,6 +11,12 @@ use crate::moves::{move_to_new_node, start_move, wait_for_move};
 fn start_with_draining_leader() -> (Cluster, NodeId) {
     let (mut cluster, [leader, ..]) = Cluster::start();
     cluster.put_values_on_both_sides(1);
+    // The transfer starts at the next tick. A whole interval before it leaves room for every offset of the split.
+    let start = cluster.time;
+    cluster.wait_until("the leader's node ticks", |cluster| {
+        let is_heartbeat = |header: &Header| header.kind == Kind::NodeHeartbeat && header.from == leader;
+        !cluster.list_packets(start, is_heartbeat).is_empty()
+    });
     cluster[leader].start_drain();
     (cluster, leader)
 }

@@ -284,6 +284,7 @@ impl Replica {
                 let term = message.term.max(self.raft.get_term());
                 self.step_raft(context, from, RaftMessage { term, ..message })
             }
+            Kind::PreVoteResponse if self.is_leader_returning(context) => {}
             Kind::PreVoteResponse => self.step_raft(context, from, message),
             Kind::VoteResponse => self.handle_vote_response(context, from, message),
         }

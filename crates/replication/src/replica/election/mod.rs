@@ -132,6 +132,12 @@ impl Replica {
         let is_for_next_term = message.term > self.raft.get_term();
         self.step_raft(context, from, message);
         match self.raft.get_role() {
+            // Without a timer, the next change of the view would start a campaign against this candidate.
+            RaftRole::Follower
+                if !is_pre_vote && is_for_next_term && self.election.get_campaign_count().is_none() =>
+            {
+                self.delay_campaign(context)
+            }
             _ if !is_pre_vote => {}
             // A candidate with a shorter log cannot win this vote, so waiting for it would only lose time.
             RaftRole::Follower if is_candidate_behind && self.count_campaigns() == 0 => {
@@ -169,6 +175,16 @@ impl Replica {
         } else {
             self.step_raft(context, from, message);
         }
+    }
+
+    /// Whether the leader's process has regained its support too recently to have bound this replica again. After a
+    /// rise of the round trip, every peer fails and returns, each at a different time.
+    pub(super) fn is_leader_returning(&self, context: &ReplicaContext) -> bool {
+        let Some((leader, term)) = self.election.latest_leader else { return false };
+        let peer = context.view.find_live_peer(leader.get_node_id());
+        let returned_at = peer.and_then(|peer| peer.returned_at).filter(|_| term == self.raft.get_term());
+        returned_at
+            .is_some_and(|time| context.now.monotonic - time < self.compute_campaign_timeout(context, 0))
     }
 
     /// Call only while raft-rs has no output pending. Returns whether it has some afterwards.

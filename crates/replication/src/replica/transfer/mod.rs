@@ -27,6 +27,8 @@ const URGENT_TRANSFER_INTERVAL: Duration = Duration::from_millis(10);
 const COMMITS_PER_OPTIONAL_TRANSFER: u32 = 16;
 /// Above this, the last two voters of a shard make no optional transfer.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(300);
+/// Nodes detect a fault of the whole network at different times. A node allows its peers this long to report it too.
+const SHARED_FAULT_DETECTION_DELAY: Duration = Duration::from_millis(500);
 /// The pause of a worker's transfers after one has timed out.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(2);
 /// Each repeated failure of a node multiplies the time for which it must be healthy before leaders return to it.
@@ -52,6 +54,12 @@ fn has_recovered(context: &ReplicaContext, peer: &PeerView, shard_id: ShardId) -
         delay += reconnection_time + return_period * shard_hash.into() / u16::MAX.into();
     }
     peer.healthy_since.is_some_and(|healthy_since| context.now.monotonic - healthy_since >= delay)
+}
+
+/// Whether the latest heartbeat of `peer` is recent enough to show if it shares a fault of this node's network.
+fn is_network_report_current(context: &ReplicaContext, peer: &PeerView) -> bool {
+    let impaired_since = context.view.network_impaired_since;
+    impaired_since.is_none_or(|since| peer.echoed_time >= since + SHARED_FAULT_DETECTION_DELAY)
 }
 
 impl Replica {
@@ -169,6 +177,7 @@ impl Replica {
             is_target_suitable
                 && (!is_copying || context.view.disk.is_slow || context.view.is_congested)
                 && is_path_usable
+                && is_network_report_current(context, peer)
                 && is_settled
                 && has_recovered(context, peer, self.get_shard_id())
         });
