@@ -5,7 +5,8 @@ use std::time::Duration;
 use zonemeta_protocol::NodeId;
 
 use crate::harness::*;
-use crate::standbys::{Outage, assert_writable_within, start_with_standbys};
+use crate::moves::start_move;
+use crate::standbys::{Outage, assert_writable_within, start_with_standbys, wait_for_standbys};
 use crate::waits::{assert_wait_until_waiver, power_off_nodes, start_six_nodes};
 use crate::zone_rollbacks::assert_wait_for_partner;
 
@@ -168,5 +169,82 @@ fn keep_write_of_copy_that_used_its_own_suspension() {
         cluster.run_for(2 * SECOND);
         restart_processes(&mut cluster, &[moved], STEP);
         assert_wait_for_partner(&mut cluster, partner);
+    }
+}
+
+/// The check of the copy needs only the successor of the third voter, which has missed the commit of its removal. With
+/// standbys, it has missed the whole move.
+fn keep_write_of_copy_after_replacement_of_third_voter(has_standbys: bool) {
+    let (mut cluster, nodes @ [partner, moved, third]) = Cluster::start_with(0, |settings| {
+        if !has_standbys {
+            settings.replication.standby_delay = 3600 * SECOND;
+        }
+    });
+    let spares = nodes.map(|node_id| cluster.add_node(node_id));
+    cluster.put_value(SHARD, LOWER_KEY, 1);
+    let standbys = has_standbys.then(|| vec![spares[1], cluster.add_node(moved)]);
+    cluster[moved].kill_process();
+    cluster.run_for(4 * SECOND);
+    let successor = cluster.add_node(third);
+    if let Some(standbys) = &standbys {
+        wait_for_standbys(&mut cluster, standbys.clone());
+        cluster[third].kill_process();
+    }
+    start_move(&mut cluster, SHARD, third, successor);
+    cluster.wait_until("the leader has applied the removal", |cluster| {
+        !cluster.find_replica(partner, SHARD).unwrap().voters.contains(&third)
+    });
+    cluster[third].kill_process();
+    cluster.put_value(SHARD, UPPER_KEY, 0);
+    // Otherwise the copy gets the third voter's delegated state, and asks the arbiters about it.
+    restart_processes(&mut cluster, &[partner], STEP);
+    cluster.run_for(3 * SECOND);
+    cluster.put_value(SHARD, UPPER_KEY, 1);
+    // The successor loses its unsynced writes, and so its witness of the copy.
+    cluster[successor].conditions.sync_latency = Duration::MAX;
+    let synced_disk = cluster[successor].disk.copy_image();
+    commit_on_other_host(&mut cluster, moved, partner);
+    cluster[successor].kill_process();
+    (cluster[successor].disk, cluster[successor].conditions.sync_latency) = (synced_disk, STEP);
+    standbys.into_iter().flatten().for_each(|node_id| _ = cluster.network.cut_link(node_id, moved));
+    cluster[third].power_on();
+    cluster.run_for(3 * SECOND);
+    let was_current = cluster.is_ready(moved);
+    cluster[successor].power_on();
+    assert_wait_for_partner(&mut cluster, partner);
+    assert!(!was_current, "the outdated voter became current");
+}
+
+#[test]
+fn keep_write_of_copy_when_third_voter_missed_its_removal() {
+    keep_write_of_copy_after_replacement_of_third_voter(false);
+}
+
+#[test]
+fn keep_write_of_copy_when_standbys_replaced_third_voter() {
+    keep_write_of_copy_after_replacement_of_third_voter(true);
+}
+
+/// A waived voter has no record of the copy, so the loss that the waiver accepts includes this one.
+#[test]
+fn keep_write_of_copy_that_used_waiver_only_if_old_marker_is_removed() {
+    for is_marker_removed in [false, true] {
+        let (mut cluster, [partner, moved, third], _) = start_six_nodes();
+        [moved, third].into_iter().for_each(|node_id| cluster[node_id].kill_process());
+        let first_host = (cluster[moved].disk.copy_image(), cluster[moved].runtime_fs.clone());
+        cluster[moved].cycle_power();
+        cluster.run_for(3 * SECOND);
+        cluster.send_waiver(moved, third).unwrap();
+        cluster.put_value(SHARD, LOWER_KEY, 2);
+        power_off_nodes(&mut cluster, &[partner, moved]);
+        cluster.run_for(10 * STEP);
+        (cluster[moved].disk, cluster[moved].runtime_fs) = first_host;
+        [moved, third].into_iter().for_each(|node_id| cluster[node_id].power_on());
+        if is_marker_removed {
+            cluster[moved].cycle_power();
+            assert_wait_for_partner(&mut cluster, partner);
+        } else {
+            assert_eq!(cluster.get_value(SHARD, LOWER_KEY), Some(1));
+        }
     }
 }

@@ -3,7 +3,8 @@
 use zonemeta_protocol::{MIN_WIRE_VERSION, NodeId, WIRE_VERSION};
 
 use crate::harness::*;
-use crate::standbys::wait_for_standbys;
+use crate::moves::move_to_new_node;
+use crate::standbys::{list_standbys, wait_for_standbys};
 use crate::waits::list_awaited_nodes;
 
 /// Requires a wait that names `partner`, and that the return of `partner` ends it without a loss.
@@ -96,4 +97,45 @@ fn keep_write_when_voter_is_restored_with_its_standby() {
 #[test]
 fn keep_write_when_standby_is_restored_beside_wiped_voter() {
     restore_standby_with_voter(true);
+}
+
+/// The leader replaces a voter with the standbys' vote. That voter keeps the state that the leader had delegated before.
+#[test]
+fn keep_write_when_replaced_voter_passes_on_delegated_state() {
+    let (mut cluster, [leader, restored, replaced]) =
+        Cluster::start_with(0, |settings| settings.replication.standby_delay = 3 * SECOND);
+    let [leader_standby, _, first, second] =
+        [leader, restored, replaced, replaced].map(|id| cluster.add_node(id));
+    cluster.put_value(SHARD, "key", 1);
+    cluster[restored].power_off();
+    let old_disk = cluster[restored].disk.copy_image();
+    cluster.wait_until("the shard has standbys", |cluster| list_standbys(cluster).len() == 2);
+    let [standby, arbiter] =
+        if list_standbys(&cluster).contains(&first) { [first, second] } else { [second, first] };
+    // As a standby of other shards, `arbiter` would become a witness.
+    cluster.network.hold_packets(move |header| {
+        header.has_endpoint(arbiter) && header.has_endpoint(restored) && header.kind == Kind::NodeHeartbeat
+    });
+    // Makes `arbiter` the arbiter of its zone.
+    let rule = cluster.network.hold_packets(move |header| {
+        header.kind == Kind::Arbitration
+            && (header.from == standby || (header.from, header.to) == (replaced, leader))
+    });
+    cluster.run_for(8 * SECOND);
+    cluster.network.remove_rule(rule);
+    cluster.run_for(SECOND);
+    let replaced_partition = cluster.network.isolate_node(replaced);
+    let successor = move_to_new_node(&mut cluster, SHARD, replaced);
+    cluster.run_for(3 * SECOND);
+    let zone_partition = cluster.network.isolate_nodes([leader, leader_standby]);
+    cluster[restored].power_on();
+    cluster.run_for(2 * SECOND);
+    cluster.put_value(SHARD, "key", 2);
+    [successor, standby, restored].into_iter().for_each(|node_id| cluster[node_id].power_off());
+    cluster.run_for(10 * STEP);
+    cluster[restored].replace_disk(old_disk);
+    cluster.network.remove_rule(replaced_partition);
+    cluster.run_for(4 * SECOND);
+    cluster.network.remove_rule(zone_partition);
+    assert_wait_for_partner(&mut cluster, successor);
 }

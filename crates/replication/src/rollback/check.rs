@@ -68,6 +68,8 @@ pub(crate) struct Bound {
 #[derive(Default)]
 pub(super) struct RollbackCheck {
     pub states: BTreeMap<ReplicaId, VoterState>,
+    /// The members whose state is their own answer, and not a delegated one.
+    pub responders: BTreeSet<ReplicaId>,
     /// Those whose suspension is not confirmed yet.
     pub delegated_states: BTreeMap<ReplicaId, DelegatedState>,
     /// What the node of each member has seen of this one.
@@ -151,6 +153,14 @@ impl RollbackCheck {
             && !membership.iter_quorum_rules().any(|rule| rule.find_value(is_silent))
     }
 
+    /// Whether the members that are neither responders nor selected by `is_ignored` can have changed `membership` unnoticed.
+    fn has_silent_quorum(&self, membership: &Membership, is_ignored: impl Fn(ReplicaId) -> bool) -> bool {
+        let is_silent = |member: &Member| {
+            member.has_disk() && !self.responders.contains(&member.id) && !is_ignored(member.id)
+        };
+        membership.iter_quorum_rules().any(|rule| rule.find_value(is_silent))
+    }
+
     /// Returns the voters whose state is still needed, or `None` while no membership is known.
     ///
     /// Each quorum must contain another member whose state is known. So must every voter be known that can have led
@@ -166,7 +176,14 @@ impl RollbackCheck {
         is_covered: impl Fn(NodeId) -> bool,
     ) -> Option<Vec<Member>> {
         let membership = &self.find_latest_configuration()?.membership;
-        let has_answered = |member: &Member| self.states.contains_key(&member.id);
+        // A delegated state omits later changes of the voters, which its voter can have committed with standbys.
+        let may_use_delegation = !self.has_silent_quorum(membership, |id| {
+            id == local_id || suspensions.waived_nodes.contains(&id.get_node_id())
+        });
+        let has_answered = |member: &Member| {
+            self.states.contains_key(&member.id)
+                && (may_use_delegation || self.responders.contains(&member.id))
+        };
         let may_use_coverage =
             !local_id.is_standby() || self.has_accounted_for_leaders(local_id, &is_covered);
         let mut awaited = Vec::new();
@@ -183,7 +200,9 @@ impl RollbackCheck {
 
     /// Whether every check of `local_id` since the commit of `earlier` has needed a member that `is_selected`.
     ///
-    /// Such a check used a membership between the predecessor of `earlier`, which shares one of its rules, and the latest.
+    /// The first such check used a membership between the predecessor of `earlier` and the successor of the latest, each of
+    /// which shares a rule with its neighbor. Only a silent quorum can have committed a later one. A learner's check needs
+    /// no particular member, so standbys in between can have replaced the selected ones.
     pub fn requires_one_of(
         &self,
         local_id: ReplicaId,
@@ -193,6 +212,10 @@ impl RollbackCheck {
         let Some(Configuration { membership: latest, .. }) = self.find_latest_configuration() else {
             return false;
         };
+        let was_learner = !local_id.is_standby() && earlier.iter_voters().all(|voter| voter.id != local_id);
+        if was_learner || self.has_silent_quorum(latest, |id| id == local_id) {
+            return false;
+        }
         let has_always_voted = |id| {
             [earlier, latest]
                 .iter()
@@ -203,7 +226,7 @@ impl RollbackCheck {
         let needs_selected = |rule| {
             !list_unknown_members(rule, local_id, |member| !selected_ids.contains(&member.id)).is_empty()
         };
-        earlier.iter_quorum_rules().all(needs_selected) && latest.iter_quorum_rules().any(needs_selected)
+        earlier.iter_quorum_rules().chain(latest.iter_quorum_rules()).all(needs_selected)
     }
 
     /// Raises `state`, of the replica that has completed this check, to all that the replica may have forgotten.
@@ -272,7 +295,8 @@ mod tests {
             let ids = membership.members.iter().chain(&membership.standbys).map(|member| member.id);
             let states =
                 ids.filter(|id| answered.contains(&id.get_node_id().0)).map(|id| (id, state.clone()));
-            let check = RollbackCheck { states: states.collect(), ..RollbackCheck::default() };
+            let mut check = RollbackCheck { states: states.collect(), ..RollbackCheck::default() };
+            check.responders.extend(check.states.keys());
             let awaited =
                 check.list_awaited_voters(membership.standbys[1].id, &SuspensionView::default(), |id| {
                     covered.contains(&id.0)

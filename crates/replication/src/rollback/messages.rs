@@ -91,6 +91,7 @@ impl ReplicaContext {
                     self.rollback.pending_checks.get_mut(&key).filter(|_| nonce == self.rollback.nonce)
                 {
                     check.states.insert(from, state);
+                    check.responders.insert(from);
                     let delegated = delegated_states.into_iter().map(|state| (state.replica_id, state));
                     // The delegating voter may since have followed another leader, whose entries a standby took too.
                     check.delegated_states.extend(delegated.filter(|_| !key.1.is_standby()));
