@@ -118,13 +118,15 @@ fn wait_only_if_survivors_lose_power_together_during_zone_outage() {
         cluster[leader].power_off();
         cluster.run_for(SUSPENSION_DELAY);
         cluster.split_shard();
-        for (value, node_id) in (1..).zip([successor, third]) {
+        // On six nodes, a majority of the arbiters outlives both voters.
+        let both_voters = (node_count == 6).then(|| vec![successor, third]);
+        for (value, node_ids) in (1..).zip([vec![successor], vec![third]].into_iter().chain(both_voters)) {
             cluster.put_value(SHARD, LOWER_KEY, value);
             cluster.put_value(CHILD, UPPER_KEY, value);
             cluster.run_for(100 * MILLISECOND);
-            cluster[node_id].power_off();
+            node_ids.iter().for_each(|&node_id| cluster[node_id].power_off());
             cluster.run_for(SUSPENSION_DELAY);
-            cluster[node_id].power_on();
+            node_ids.iter().for_each(|&node_id| cluster[node_id].power_on());
             let is_serving = |c: &Cluster| c.find_leader(SHARD).and(c.find_leader(CHILD)).is_some();
             assert!(cluster.wait_until("both shards serve", is_serving) < 1500 * MILLISECOND);
             cluster.assert_acknowledged_values();
