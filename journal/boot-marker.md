@@ -55,3 +55,21 @@ A loop of such writes to `/dev/shm` took 0.4 µs each. Throughput was not compar
 - **Renewing suspensions each second is enough.** Two survivors that rebooted one after the other waited. An arbiter's restart now renews them at once.
 
 Two overlapping restarts can still wait: the only voucher restarts while the other node is down and the zone is lost, or a voter and the standby in its zone restart together while both other voters are down.
+
+## Review
+
+A model that did not write the code read the marker, the audits and the check, and aimed scripted scenarios at them. It ran no real processes.
+
+| Finding | Scenario before the fix | Fix |
+|---|---|---|
+| "The latest" membership was only the latest that C knew. If C missed the commit of its removal, the copy needed only C's successor | The outdated voter became current | C must be needed under every rule of that membership |
+| A leader and two standbys can replace C without its knowledge | The same | The members that have not answered must form no quorum |
+| Such a C also passes on a state that the leader delegated before the move. That needs no marker | A restored voter let the deposed leader serve | A delegated state counts only under the same condition |
+| A learner's check needs no particular member | None; found by reading | A learner's entry proves nothing |
+| A copy that waived C leaves no record there | The outdated directory and C lose its write | None. To C, it looks like a crash of both processes, which must not wait. `keep_write_of_copy_that_used_waiver_only_if_old_marker_is_removed` |
+
+If the silent members form a quorum, the others form none, so that condition stops no shard that could serve.
+
+Both replaced tests require the wait, the exact awaited nodes, and service after their waiver. One had dropped a case that still serves, the reboot of both voters beside their arbiters, and has it again.
+The simulator's final outage permits a wait only in shards with a node that rebooted together with another. Its lasting faults are less strict: any two reboots get a waiver of each failed node that a status names.
+Neither checks that an arbiter was among the rebooted nodes.
