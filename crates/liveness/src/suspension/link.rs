@@ -124,6 +124,14 @@ impl Link {
         }
     }
 
+    /// A destroyed arbiter never confirms the suspension again, so it counts toward the quorum of a revocation.
+    pub fn record_destroyed_arbiters(&mut self, destroyed_ids: &BTreeSet<NodeId>) {
+        if self.phase == Phase::Revoking {
+            self.revoked_arbiters
+                .extend(self.suspension.arbiters.iter().filter(|id| destroyed_ids.contains(id)));
+        }
+    }
+
     /// Makes the link renew the suspension at once if `node_id` is an arbiter.
     pub fn record_restart(&mut self, now: MonotonicTime, node_id: NodeId) {
         if self.suspension.arbiters.contains(&node_id) {

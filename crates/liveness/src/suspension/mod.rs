@@ -353,6 +353,7 @@ impl Suspensions {
             // Version 1 is the bootstrap's map, which lacks every added node. A start uses it if it cannot read its own.
             let is_removed =
                 |id| map.version > 1 && map.find_node(id).is_none() && view.find_peer(id).is_none();
+            link.record_destroyed_arbiters(&self.destroyed_ids);
             link.update_phase(now, silence, registry, |id| {
                 self.waived_nodes.contains(&id)
                     || self.destroyed_ids.contains(&id)
@@ -568,6 +569,22 @@ mod tests {
             let map = ClusterMap { version, ..ClusterMap::default() };
             suspensions.update_links(now, &LivenessView::default(), &map, WIRE_VERSION);
             assert_eq!(suspensions.links.is_empty(), version > 1, "time_s={time_s}");
+        }
+    }
+
+    /// Node 4 is destroyed, and the other arbiters are silent.
+    #[test]
+    fn count_destroyed_arbiter_toward_revocation_quorum() {
+        let (now, key) =
+            (MonotonicTime::default(), SuspensionKey { node_id: NodeId(2), peer_id: NodeId(3), id: 1 });
+        for (last_id, expected_link_count) in [(5, 0), (6, 1)] {
+            let local = vec![Suspension { key, arbiters: (4..=last_id).map(NodeId).collect() }];
+            let stored = StoredSuspensions { local, ..StoredSuspensions::default() };
+            let mut suspensions = Suspensions::new(key.node_id, 1, 1, stored);
+            suspensions.set_destroyed_nodes([NodeId(4)].into());
+            suspensions.record_contact(now, key.peer_id, 1);
+            suspensions.update_links(now, &LivenessView::default(), &ClusterMap::default(), WIRE_VERSION);
+            assert_eq!(suspensions.links.len(), expected_link_count, "last_id={last_id}");
         }
     }
 
