@@ -63,7 +63,10 @@ impl BucketTable {
             Ok(true)
         })?;
         table.remove_void_statuses(table.reconciled.value.catalog.era);
-        table.may_differ_from_catalog = table.has_provisional_fences();
+        // Only a signed write sets versioning without a generation. The previous leader may not have reported it.
+        let has_signed_versioning = (table.iter_descriptors(BucketId(0)))
+            .any(|(_, stored)| stored.settings.versioning && stored.settings.generation == 0);
+        table.may_differ_from_catalog = table.has_provisional_fences() || has_signed_versioning;
         Ok(table)
     }
 
