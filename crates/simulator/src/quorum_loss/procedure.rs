@@ -26,10 +26,13 @@ impl World {
     pub(super) fn recover_quorums(&mut self, absences: &mut Absences) -> Result<bool, String> {
         self.run_until(self.get_time() + OPERATOR_DELAY, |_| false)?;
         let nodes = (0..self.machines.len()).filter(|&node| self.operator.is_active(node)).map(describe_node);
+        // `admin decommission` retires a node in the inventory. A survivor's map can still have it.
+        let retired_nodes =
+            (0..self.machines.len()).filter(|&node| self.machines[node].conditions.is_switched_off);
         let mut inventory = RecoveryInventory {
             nodes: nodes.collect(),
             epoch: self.invariants.epochs.inventory_epoch,
-            ..RecoveryInventory::default()
+            retired_ids: retired_nodes.map(get_node_id).collect(),
         };
         let (deadline, client) = (self.get_time() + PROCEDURE_TIMEOUT, self.add_client(self.machines.len()));
         loop {
