@@ -67,7 +67,6 @@ async fn connect_to_newer_build_while_version_ranges_overlap() {
         (&node, WIRE_VERSION, WIRE_VERSION, true),
         (&node, WIRE_VERSION, next, false),
         (&member, 5, 6, true),
-        (&member, 5, 5, false),
         (&client, WIRE_VERSION, next, true),
         (&client, next, next, false),
     ] {
@@ -76,6 +75,16 @@ async fn connect_to_newer_build_while_version_ranges_overlap() {
         let results = tokio::join!(accept(first, local, None), accept(second, &remote, None));
         assert_eq!([results.0.is_ok(), results.1.is_ok()], [is_compatible; 2], "{local:?} and {remote:?}");
     }
+}
+
+/// Release 0.3.0 accepts the connection, so only this end can refuse it.
+#[tokio::test]
+async fn refuse_member_of_previous_release_at_cluster_version_5() {
+    let local = build_hello(Some(1));
+    let remote = Hello { wire_version: 6, min_wire_version: 5, cluster_version: 5, ..local.clone() };
+    let (first, second) = open_socket_pair().await;
+    let (result, _) = tokio::join!(accept(first, &local, None), accept(second, &remote, None));
+    assert!(matches!(result, Err(TransportError::WireVersion(_))));
 }
 
 #[tokio::test]

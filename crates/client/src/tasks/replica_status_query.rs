@@ -22,7 +22,7 @@ pub(super) struct ReplicaStatusQuery {
     pub replicas: BTreeMap<ShardId, Vec<(NodeId, ReplicaStatus)>>,
     /// By each node that has answered, the number of its workers that have not.
     missing_worker_counts: BTreeMap<NodeId, u32>,
-    /// By each node of several workers that has answered, their number, until [`Survey::repeat_query`].
+    /// By each node of several workers that has answered, their number, until [`ReplicaStatusQuery::repeat_query`].
     worker_counts: BTreeMap<NodeId, u32>,
     /// By each node that an answer names as a peer, whether any names it as live.
     pub peer_verdicts: BTreeMap<NodeId, bool>,

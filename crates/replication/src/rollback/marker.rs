@@ -17,6 +17,8 @@ use zonemeta_storage::{File, FileSystem};
 use super::check::RollbackCheck;
 use super::{ReplicaKey, is_split_from};
 use crate::membership::Membership;
+use crate::membership::Role;
+use crate::quorum::StandbyPhase;
 use crate::{Replica, ReplicaContext, Standbys};
 
 /// Seeds the checksum, so a marker of another format counts as absent.
@@ -49,6 +51,8 @@ struct MarkerState {
     replicas: BTreeMap<ReplicaKey, MarkedReplica>,
     starts: ObservedStarts,
 }
+
+zonemeta_protocol::declare_stored_types!("boot-marker", [MarkerState], nested_enums = [Role, StandbyPhase]);
 
 /// The default has no file, and so serves only its own process.
 #[derive(Default)]
@@ -180,7 +184,7 @@ impl BootMarker {
     }
 
     fn write_state(&self, state: &MarkerState) {
-        let encoded = codec::encode(state);
+        let encoded = codec::encode_stored(state);
         let checksum = xxh3_64_with_seed(&encoded, FORMAT_VERSION).to_le_bytes();
         self.write_bytes(CHECKSUM_OFFSET, &[&checksum[..], &encoded].concat());
     }
