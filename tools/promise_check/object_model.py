@@ -30,6 +30,8 @@ class KeyState:
     uploads: dict[int, dict[int, Json]] = field(default_factory=dict)
     # The version that each completed upload created.
     completions: dict[int, int] = field(default_factory=dict)
+    # By version, the blobs that relocations released from it, or while it or its predecessors were current.
+    relocated_blob_ids: dict[int, set[str]] = field(default_factory=dict)
 
     def get_record(self, version: int | None = None) -> Json | None:
         """Returns `version`, or the latest version, unless it is absent or a delete marker."""
@@ -40,10 +42,27 @@ class KeyState:
         parts = (part for upload in self.uploads.values() for part in upload.values())
         return [each for owner in (*self.versions.values(), *parts) for each in owner.get("locations", [])]
 
+    def get_relocated_blob_ids(self) -> set[str]:
+        """Returns those of the current record."""
+        record = self.get_record()
+        return self.relocated_blob_ids.get(record["version"], set()) if record else set()
+
+    def add_relocated_blob_ids(self, blob_ids: set[str], version: int | None = None) -> None:
+        if record := self.get_record(version):
+            self.relocated_blob_ids.setdefault(record["version"], set()).update(blob_ids)
+
+    def undoes_relocation(self, owners: list[Json]) -> bool:
+        """Whether `owners` name a relocated blob that the current record does not reference."""
+        record = self.get_record()
+        refused_ids = self.get_relocated_blob_ids() - collect_blob_ids(record) if record else set()
+        return any(refused_ids & collect_blob_ids(owner) for owner in owners)
+
     def list_applicable_errors(self, operation: str, request: Json) -> set[str]:
         """The documents do not rank errors, so a response may have any of these."""
         errors = set()
         if fails_condition(request, self.get_record()):
+            errors.add("precondition_failed")
+        if operation == "put_object" and self.undoes_relocation([request]):
             errors.add("precondition_failed")
         if operation == "relocate_object":
             record = self.get_record(request.get("version"))
@@ -57,6 +76,8 @@ class KeyState:
                 parts.get(p["part_number"], {}).get("checksum") != p["checksum"] for p in request.get("parts", [])
             ):
                 errors.add("invalid_part")
+            elif self.undoes_relocation([parts[part["part_number"]] for part in request.get("parts", [])]):
+                errors.add("precondition_failed")
         return errors
 
     def apply_result(self, result: Result) -> bool:
@@ -75,16 +96,19 @@ class KeyState:
         return is_higher
 
     def put_object(self, request: Json, response: Json) -> bool:
-        version = response["version"]
+        version, inherited_ids = response["version"], self.get_relocated_blob_ids()
         if not self.is_versioned:
             self.versions.clear()
         content = {name: request[name] for name in CONTENT_FIELDS}
         self.versions[version] = {"version": version, "revision": version, "is_delete_marker": False, **content}
+        self.add_relocated_blob_ids(inherited_ids)
         return self.assign_version(version)
 
     def delete_object(self, request: Json, response: Json) -> bool:
         if "version" in request:
+            inherited_ids = self.get_relocated_blob_ids()
             self.versions.pop(request["version"], None)
+            self.add_relocated_blob_ids(inherited_ids)
         elif self.is_versioned:
             self.versions[response["version"]] = {"version": response["version"], "is_delete_marker": True}
         else:
@@ -94,6 +118,8 @@ class KeyState:
     def relocate_object(self, request: Json, response: Json) -> bool:
         record = self.get_record(request.get("version"))
         assert record
+        for version in (record["version"], None):
+            self.add_relocated_blob_ids(collect_blob_ids(record) - collect_blob_ids(request), version)
         record |= {"revision": response["revision"], "locations": request["locations"]}
         return response["version"] == record["version"] and response["revision"] > request["if_revision"]
 
@@ -128,6 +154,10 @@ class KeyState:
             and all(entry["is_latest"] == (index == 0) for index, entry in enumerate(versions))
             and uploads == {id_: [parts[n] for n in sorted(parts)] for id_, parts in self.uploads.items()}
         )
+
+
+def collect_blob_ids(owner: Json) -> set[str]:
+    return {location["blob_id"] for location in owner["locations"]}
 
 
 def contains_fields(actual: Json, expected: Json) -> bool:
