@@ -1,6 +1,6 @@
 //! Chooses the grace period and the outcome retention of the cluster.
 
-use zonemeta_protocol::{Error, RetentionPeriods};
+use zonemeta_protocol::{Error, Feature, RetentionPeriods};
 use zonemeta_replication::MachineContext;
 
 use super::Retention;
@@ -43,7 +43,10 @@ impl ControlMachine {
                 self.distribute_policy(context);
             }
         }
-        Ok(change.fill_from(self.retention.get_periods()).fill_from(self.choose_node_periods()))
+        let periods = change.fill_from(self.retention.get_periods()).fill_from(self.choose_node_periods());
+        // The defaults are not stored, and a new leader lacks the reports of the nodes.
+        let has_implied_defaults = Feature::GarbageHolds.is_enabled(context.cluster_version);
+        Ok(if has_implied_defaults { periods.fill_from(RetentionPeriods::DEFAULT) } else { periods })
     }
 
     fn choose_node_periods(&self) -> RetentionPeriods {

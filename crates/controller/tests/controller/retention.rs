@@ -174,3 +174,12 @@ fn shorten_the_grace_period_only_for_the_operator_or_all_nodes() {
         .unwrap();
     assert_eq!(controller.report_grace_periods(&[5, 5, 5]), Some(60));
 }
+
+#[test]
+fn report_the_default_periods_before_every_node_has_reported_to_a_new_leader() {
+    let mut controller = Controller::new(NODE_COUNT);
+    controller.report_grace_periods(&[RetentionPeriods::DEFAULT_S; NODE_COUNT as usize]);
+    controller.change_leader(NODE_COUNT);
+    let status = controller.change_cluster(ClusterChange::Configure(ClusterSettings::default())).unwrap();
+    assert_eq!(status.settings.get_periods(), RetentionPeriods::DEFAULT);
+}
