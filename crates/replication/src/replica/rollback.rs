@@ -58,6 +58,14 @@ impl Replica {
         context.rollback.find_bound(self.get_key()).is_some_and(|bound| self.has_reached_bound(bound))
     }
 
+    /// Whether the replica is current, and has the entries that the answers to its rollback check reported.
+    pub fn has_caught_up_since_start(&self, context: &ReplicaContext) -> bool {
+        let bound = context.rollback.find_bound(self.get_key());
+        bound.is_some_and(|bound| {
+            self.has_reached_bound(Bound { log_end: bound.log_end.max(bound.reported_log_end), ..bound })
+        })
+    }
+
     fn has_reached_bound(&self, bound: Bound) -> bool {
         self.raft.get_stored_log().get_end() >= bound.log_end && self.raft.get_term() >= bound.term
     }

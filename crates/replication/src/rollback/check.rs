@@ -63,6 +63,8 @@ pub(crate) struct Bound {
     pub computed_at: MonotonicTime,
     /// Whether the boot marker has shown that the replica has forgotten nothing.
     pub is_intact: bool,
+    /// The highest log end among the answers. It exceeds `log_end` only if `is_intact`, and only readiness waits for it.
+    pub reported_log_end: LogEnd,
 }
 
 #[derive(Default)]
@@ -254,7 +256,15 @@ impl RollbackCheck {
             .filter_map(|voter| self.states.get_key_value(&voter.id))
             .map(|(id, state)| (state.log_end, id.get_node_id(), state.nonce));
         let (log_end, source, source_nonce) = log_ends.max().unwrap_or_default();
-        Bound { term, log_end, source, source_nonce, computed_at, is_intact: false }
+        Bound {
+            term,
+            log_end,
+            source,
+            source_nonce,
+            computed_at,
+            is_intact: false,
+            reported_log_end: log_end,
+        }
     }
 }
 

@@ -260,7 +260,8 @@ impl RollbackChecks {
         let check = &self.pending_checks[&key];
         if !self.is_intact(key) && self.marker.is_replica_intact(key, check) {
             let term = check.states.get(&key.1).map_or(0, |state| state.term);
-            self.bounds.insert(key, Bound { term, is_intact: true, ..Bound::default() });
+            let reported_log_end = check.states.values().map(|state| state.log_end).max().unwrap_or_default();
+            self.bounds.insert(key, Bound { term, is_intact: true, reported_log_end, ..Bound::default() });
         }
         // An intact standby votes already. Its check continues, because a replica on its node may need the result.
         let needs_voters = !self.is_intact(key) || key.1.is_standby();
