@@ -64,3 +64,7 @@ The benchmark at first wrote certificates with an ID for every server. Nodes of 
 - On real processes with TLS: a cluster of 0.3.0 was upgraded node by node, had a node wiped, was rolled back, got its inventory, renewed certificates and a fourth node under 0.3.0, and was upgraded to version 7.
   The command lines of both releases wrote after each step, and all 28 records were listed.
 - With the comparison of certificates, both comparisons of disk IDs, the joiner's comparison of cluster IDs, the strict majority and the check for an outdated inventory disabled in one build, their eight tests failed.
+
+## Review
+
+A model read the bootstrap and `update_inventory`, and found no defect. On three processes with TLS, `admin bootstrap` refused a node and credentials of another `admin init`, created the cluster, and changed nothing when repeated. After all disks were erased, it refused again, and no node served.

@@ -37,3 +37,8 @@ The header marks the file, and `import` refuses it without `--accept-outdated`.
 
 Without the fallback to the copies, `restore_either_manifest_file_from_the_other` and `repair_two_damaged_voters_from_a_disk_with_one_corrupt_identity_file` fail.
 On three real processes, a write that `admin recover` had lost was salvaged from the `superseded/` file of a returned voter.
+
+## Review
+
+A model read the order of the writes and of a start, and found no way for a node to use an outdated copy. On a real disk without `identity` and `manifest`, `admin salvage` changed no file's contents or modification time, and the node then kept its disk.
+By reading, `admin salvage` falls back to `manifest-copy` at cluster version 6 too, where 0.3.0 may have left it outdated. Its export can then lack rows.

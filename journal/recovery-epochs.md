@@ -78,3 +78,12 @@ A file without a header is written by hand. Its `version_floor` takes an epoch, 
 
 - A floor that cluster version 6 accepted and that no survivor knows. The only safe epoch would be the last.
 - A restore without the source's inventory, after the source has taken more than seven epochs since the export. One import from a third cluster takes eight.
+
+## Review
+
+A model read the switch from the sum, `find_first`, `enter_initial_epoch` and the import's floors. It found two ways to an epoch that the inventory lacked, after which a restore with `--source-inventory` would continue below its source:
+
+- **Run.** At cluster version 6, a survivor had a floor of 2^50 and a corrupt `catalog` file. The fence took epoch 3, and the controller one above the floor. `admin recover` now records the controller's epoch at its end.
+- **Read.** `admin upgrade` recorded the epoch only after every shard had entered it, so one unavailable shard prevented that. It now records it first.
+
+In both, the controller still takes the epoch before the inventory has it, so an interrupted command must be repeated. No small change closes the two cases under "What remains": neither has an input that bounds the lost versions.

@@ -46,11 +46,11 @@ pub async fn upgrade_cluster(session: &Session, arguments: &UpgradeArguments) ->
         let wait_for_node = |node| wait_for_adoption(node, version, &options, deadline);
         stream::iter(nodes).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_DIALS, wait_for_node).await?;
         if let Some(epoch) = crate::epochs::fetch_epoch(&session.client).await? {
-            crate::epochs::wait_for_shards(session, epoch).await?;
             // A cluster of 0.3.0 may not have its inventory yet.
             if session.inventory_path.exists() {
                 crate::epochs::record_epoch(session, epoch).await?;
             }
+            crate::epochs::wait_for_shards(session, epoch).await?;
         }
     }
     if session.is_json {

@@ -66,7 +66,7 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
     if !arguments.announce_node.is_empty() {
         return announcement::announce_nodes(session, &arguments.announce_node).await;
     }
-    let ClusterPlan { decisions, recovered_shards, nodes, inventory_file: _lock } =
+    let ClusterPlan { decisions, recovered_shards, nodes, mut inventory_file } =
         prepare_recovery(session, arguments).await?;
     let finish_shard = async |(shard_id, decision): (_, Result<_, String>)| {
         let outcome = match decision {
@@ -116,6 +116,14 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
             "The controller may lack nodes that have replicas ({error}). Repeat the command once it serves."
         ));
     }
+    if (is_executed || has_earlier_recovery)
+        && !arguments.dry_run
+        && let Err(error) = record_controller_epoch(session, &mut inventory_file).await
+    {
+        print_notice(format_args!(
+            "The inventory may lack the controller's epoch ({error}). Run `zonemeta admin update-inventory` once it serves."
+        ));
+    }
     if is_executed && !arguments.dry_run && !arguments.destroyed_node.is_empty() {
         print_notice("Remove the destroyed nodes from the registry with `zonemeta admin decommission`.");
     }
@@ -124,6 +132,18 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
         reports.iter().filter(|report| report.is_failure() || is_refused(&report.outcome)).count();
     ensure!(failure_count == 0, "{failure_count} of {} shards cannot be recovered", reports.len());
     Ok(())
+}
+
+/// At cluster version 6, the controller exceeds the fence's epoch if it has a floor that the nodes' catalogs lacked.
+async fn record_controller_epoch(
+    session: &Session,
+    inventory: &mut zonemeta_provisioning::LockedInventory,
+) -> Result<()> {
+    let epoch = crate::epochs::fetch_epoch(&session.client).await?.unwrap_or_default();
+    inventory.update(|next| {
+        next.epoch = next.epoch.max(epoch);
+        Ok(())
+    })
 }
 
 /// Returns whether the shard's reconciliation has ended. Probes at least once, whatever `timeout` is.

@@ -99,3 +99,28 @@ fn continue_above_the_versions_of_cluster_version_6() {
     assert!(inventory.contains("epoch = 34"), "{inventory}");
     assert_eq!(run_line(&cluster, "admin advance-epoch").expect_json()["epoch"], json!(35));
 }
+
+#[test]
+fn record_the_epoch_for_a_floor_that_only_the_recovered_controller_knows() {
+    let mut cluster = start_migrated_cluster();
+    let run_until_success = |cluster: &DevCluster, line| {
+        wait_until(|| {
+            let output = run_line(cluster, line);
+            if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
+        })
+    };
+    run_line(&cluster, &format!("bucket create albums --version-floor {HIGH_FLOOR}")).expect_success();
+    let previous_version = delete_key(&cluster);
+    run_until_success(&cluster, "admin update-inventory");
+    run_until_success(&cluster, "admin verify");
+    (0..3).for_each(|index| cluster.kill_node(index));
+    // The node ignores a corrupt copy of the catalog.
+    fs::write(cluster.nodes[0].data_dir.join("catalog"), []).unwrap();
+    (1..3).for_each(|index| fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap());
+    (0..3).for_each(|index| cluster.restart_node(index));
+    run_until_success(&cluster, "admin recover --accept-data-loss");
+    let version = delete_key(&cluster);
+    assert!(version > previous_version, "version is {version} and previous_version is {previous_version}");
+    let inventory = fs::read_to_string(cluster.get_directory().join("inventory.toml")).unwrap();
+    assert!(inventory.contains(&format!("epoch = {}\n", version >> 45)), "version is {version}: {inventory}");
+}
