@@ -38,13 +38,30 @@ impl Replica {
         let change = self.plan_member_change(context);
         let Some(promotion) = self.header.membership.promotion else { return change };
         // With standbys, the replaced voter may still have one of only two copies of their base entry, until
-        // its replacement or two other voters have it.
+        // its replacement or two other voters have it. If the replacement is down, only a confirmation lets the planner
+        // replace that too.
         let complete_index =
             if self.has_granted_tail() { 0 } else { self.get_matched_index(promotion.promoted) };
         let is_replicated = !self.header.membership.are_standbys_voting()
-            || self.compute_released_index().max(complete_index) >= self.raft.get_reconfiguration_index();
+            || self.compute_released_index().max(complete_index) >= self.raft.get_reconfiguration_index()
+            || context.view.find_live_peer(promotion.promoted.get_node_id()).is_none()
+                && self.has_remote_extra_copy(context, self.raft.get_reconfiguration_index());
         (is_replicated && (change.is_some() || self.find_rebuilding_voter().is_none()))
             .then_some(MembershipChange::ConfirmPromotion)
+    }
+
+    /// Whether a live extra copy in another zone than this leader's has the entries up to `entry_index`.
+    fn has_remote_extra_copy(&self, context: &ReplicaContext, entry_index: u64) -> bool {
+        let find_zone = |node_id| context.map.find_node(node_id).map(|node| &node.zone);
+        self.header.membership.iter_learners().any(|learner| {
+            let node_id = learner.id.get_node_id();
+            self.header.descriptor.extra_copy == Some(node_id)
+                && find_zone(node_id)
+                    .zip(find_zone(context.node_id))
+                    .is_some_and(|(remote, local)| remote != local)
+                && Self::find_live_member(context, learner).is_some()
+                && self.get_matched_index(learner.id) >= entry_index
+        })
     }
 
     /// Returns the voter that has replaced a lost disk, until it has caught up.
