@@ -75,4 +75,27 @@ A model that had not written the code read the row format, each write that touch
 0.3.0 fails only on an unknown method, or on a known field number with another wire type. The first would duplicate five methods. The second
 needs a field that 0.3.0 can do without: only `timeout_ms` is one, and a delete has two new conditions.
 
-Still not covered: a version that is relocated behind a marker records that only in its own row, so a newer version that is then restored lacks those fingerprints.
+## Relocations behind a marker
+
+A version that was relocated behind a marker recorded that only in its own row. Once the marker was deleted, a newer version was current
+again with its old revision, so a restore of the first by get and put passed even `if_revision`. No caller could prevent that.
+
+A relocation now also writes its fingerprints to the key's newest version, which may be a marker, and the deletion of any version passes its
+fingerprints to the preceding one. So for each version, it and the newer ones together cover every relocation since its creation. When it is
+current there is no newer one, so a put whose condition holds is checked against every relocation since its get. Only the deletion of an old
+version that has fingerprints reads one more row. `refuse_the_earlier_locations_of_a_version_that_was_relocated_behind_a_marker` tries each order.
+
+## What remains the caller's obligation
+
+**An unconditional put after a delete.** It is indistinguishable from the put of a new object, and the same put is possible without any relocation.
+
+- Within the grace period of the release, the bytes exist, and the put withdraws them from the garbage. The relocation's copy is released by the
+  delete, or stays in its version, whether or not the put follows. So the put loses nothing, and promise 7 holds.
+- Later, it breaks the rule that the object model has had since 0.1.0: no location may be written longer than the grace period after its release.
+  Enforcing that would take a row for every key that was ever deleted, forever, because a put does not say when its locations were read.
+- A row that lasts for the grace period is possible. It would help only if the bytes were lost outside zonemeta, as on a dead volume, and would
+  cost a second lookup for each new key. We did not build it: zonemeta never verifies that a put's bytes exist, and `if_version` excludes the case.
+
+**Relocations before cluster version 7.** 0.3.0 stores no fingerprint, and a cluster that can roll back must not either, so after the garbage is
+acknowledged no trace remains. Only a get from before `admin upgrade` can return such locations. The upgrade steps therefore say to relocate
+nothing until then, or to let the edits that were in progress end.

@@ -155,7 +155,8 @@ impl ObjectMachine {
         }
         if let Some(row) = existing {
             let before = StoredVersion { row, is_current: is_latest };
-            let released = self.apply_key_change(evaluation, KeyChange::Revise { before, after })?;
+            let change = KeyChange::Revise { before, after, marker: newest_history.as_ref() };
+            let released = self.apply_key_change(evaluation, change)?;
             self.move_outcome(position, row, released)?;
         } else if is_latest {
             self.replace_latest_version(evaluation, Some(after))?;

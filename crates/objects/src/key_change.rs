@@ -53,10 +53,15 @@ pub(crate) enum KeyChange<'a> {
     Put { before: Option<&'a RecordRow<'a>>, after: NewVersion<'a> },
     /// Leaves no current record. In a versioned bucket, `before` and `marker` become history rows.
     Delete { before: Option<&'a RecordRow<'a>>, marker: Option<NewVersion<'a>> },
-    /// Removes `before`. The history row `promoted` becomes the current record.
-    DeleteVersion { before: StoredVersion<'a>, promoted: Option<&'a RecordRow<'a>> },
-    /// `after` is the version `before` with a higher revision.
-    Revise { before: StoredVersion<'a>, after: NewVersion<'a> },
+    /// Removes `before`. The history row `promoted` becomes the current record. Without one, the history row
+    /// `preceding` inherits the fingerprints of `before`.
+    DeleteVersion {
+        before: StoredVersion<'a>,
+        promoted: Option<&'a RecordRow<'a>>,
+        preceding: Option<&'a RecordRow<'a>>,
+    },
+    /// `after` is the version `before` with a higher revision. `marker` is the newest version of a key without a record.
+    Revise { before: StoredVersion<'a>, after: NewVersion<'a>, marker: Option<&'a RecordRow<'a>> },
     /// Adds a version or a marker below the newest one.
     ImportNoncurrent { after: NewVersion<'a> },
     /// `before` is the part with the number of `after`.
@@ -94,7 +99,7 @@ impl ObjectMachine {
                 }
                 self.supersede_record(evaluation, before, &[])
             }
-            KeyChange::DeleteVersion { before, promoted } => {
+            KeyChange::DeleteVersion { before, promoted, preceding } => {
                 self.replace_version(position, before, None);
                 if let Some(row) = promoted {
                     self.write_history_row(position, row.packed.stamp.version, None);
@@ -103,10 +108,17 @@ impl ObjectMachine {
                         None => Bytes::copy_from_slice(row.value),
                     };
                     self.write_record_row(position, Some(value));
+                } else if let Some(row) = preceding
+                    && let Some(relocated) = before.row.find_promoted_bytes(row)?
+                {
+                    let value = replace_relocated_bytes(row.value, &relocated)?;
+                    self.write_history_row(position, row.packed.stamp.version, Some(&value));
                 }
                 list_released(before.row, &[])
             }
-            KeyChange::Revise { before, after } => self.revise_version(evaluation, before, after),
+            KeyChange::Revise { before, after, marker } => {
+                self.revise_version(evaluation, before, after, marker)
+            }
             KeyChange::ImportNoncurrent { after } => {
                 self.write_history_row(position, after.stamp.version, Some(&after.encode_row()));
                 Ok(Vec::new())
@@ -125,23 +137,24 @@ impl ObjectMachine {
         }
     }
 
-    /// Returns the released locations, and records them in the version and in the current record, against which
-    /// puts are checked.
+    /// Returns the released locations, and records them in the version and in the key's newest version. Deletions pass them
+    /// to older versions, so whichever of these is current later has them.
     fn revise_version(
         &mut self,
         evaluation: &Evaluation<'_>,
         before: StoredVersion<'_>,
         after: NewVersion<'_>,
+        marker: Option<&RecordRow<'_>>,
     ) -> StorageResult<Vec<Location>> {
         let released = list_released(before.row, after.get_locations())?;
         let mut relocated = before.row.decode_relocated_bytes()?;
         if !released.is_empty() && Feature::SafeEdits.is_enabled(evaluation.context.cluster_version) {
             relocated = Some(relocated.unwrap_or_default().add_locations(&released));
-            if let Some(current) = evaluation.record.as_ref().filter(|_| !before.is_current) {
-                let relocated =
-                    current.decode_relocated_bytes()?.unwrap_or_default().add_locations(&released);
-                let value = replace_relocated_bytes(current.value, &relocated)?;
-                self.write_record_row(evaluation.position, Some(value));
+            if let Some(row) = evaluation.record.as_ref().or(marker).filter(|_| !before.is_current) {
+                let relocated = row.decode_relocated_bytes()?.unwrap_or_default().add_locations(&released);
+                let value = replace_relocated_bytes(row.value, &relocated)?;
+                let newest = StoredVersion { row, is_current: evaluation.record.is_some() };
+                self.replace_version(evaluation.position, newest, Some(value));
             }
         }
         let mut value = after.encode_row();

@@ -135,8 +135,12 @@ impl<'a> RecordRow<'a> {
         Ok(RecordRow { uuid: Uuid::from_bytes(uuid), digest, value, packed, relocated_bytes })
     }
 
+    pub(crate) fn has_relocated_bytes(&self) -> bool {
+        !self.relocated_bytes.is_empty()
+    }
+
     pub(crate) fn decode_relocated_bytes(&self) -> StorageResult<Option<RelocatedBytes>> {
-        Ok((!self.relocated_bytes.is_empty()).then(|| codec::decode(self.relocated_bytes)).transpose()?)
+        Ok(self.has_relocated_bytes().then(|| codec::decode(self.relocated_bytes)).transpose()?)
     }
 
     pub fn compute_digest(&self) -> StorageResult<RequestDigest> {

@@ -7,6 +7,7 @@ use zonemeta_storage::{RowReader, StorageResult};
 
 use crate::imports::Removals;
 use crate::lookup::KeyWrite;
+use crate::record_row::decode_row;
 use crate::rows::{self, UploadRow};
 use crate::upload_reads::read_parts;
 
@@ -16,6 +17,8 @@ pub(crate) struct RelatedRows {
     pub version: Option<Bytes>,
     /// Up to two history rows, newest first.
     pub newest_versions: Vec<Bytes>,
+    /// The newest history row below the version that the write deletes, if that row inherits fingerprints.
+    pub preceding_version: Option<Bytes>,
     /// The upload that the write names.
     pub upload: Option<UploadRow>,
     /// By part number: the part that the write replaces, or all parts if it ends the upload.
@@ -35,7 +38,8 @@ impl RelatedRows {
     pub fn estimate_size_bytes(&self) -> usize {
         let parts =
             self.parts.iter().map(|part| size_of_val(part) + estimate_location_bytes(&part.locations));
-        self.version.iter().chain(&self.newest_versions).map(Bytes::len).chain(parts).sum()
+        let versions = self.version.iter().chain(&self.newest_versions).chain(&self.preceding_version);
+        versions.map(Bytes::len).chain(parts).sum()
     }
 
     /// Requires that the key has no unapplied write.
@@ -50,9 +54,14 @@ impl RelatedRows {
             Mutation::DeleteVersion { version } if write.is_versioned => {
                 related.version = reader.get(&rows::encode_version_key(position, *version))?;
                 related.newest_versions = rows::read_newest_versions(reader, position, 2)?;
+                if decode_row(related.version.as_ref())?.is_some_and(|row| row.has_relocated_bytes()) {
+                    related.preceding_version = read_preceding_version(reader, position, *version)?;
+                }
             }
             Mutation::Relocate(Relocation { version: Some(version), .. }) if write.is_versioned => {
                 related.version = reader.get(&rows::encode_version_key(position, *version))?;
+                related.newest_versions =
+                    rows::read_newest_versions(reader, position, usize::from(!has_record))?;
             }
             Mutation::Import(import) if write.is_versioned => {
                 related.version = reader.get(&rows::encode_version_key(position, import.record.version))?;
@@ -96,6 +105,22 @@ impl RelatedRows {
             read_parts(reader, position, upload_id, 0, MAX_PART_COUNT as usize)?.unwrap_or_default().parts;
         Ok(())
     }
+}
+
+fn read_preceding_version(
+    reader: &dyn RowReader,
+    position: &Position,
+    version: u64,
+) -> StorageResult<Option<Bytes>> {
+    // History rows are newest first, and no version is 0.
+    let [start, end] =
+        [version.saturating_sub(1), 0].map(|version| rows::encode_version_key(position, version));
+    let mut preceding = None;
+    rows::visit_rows(reader, &start, &end, |_, value| {
+        preceding = Some(Bytes::copy_from_slice(value));
+        Ok(false)
+    })?;
+    Ok(preceding)
 }
 
 fn read_upload(

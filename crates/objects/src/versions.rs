@@ -28,7 +28,12 @@ impl ObjectMachine {
             }
             let keeps_record = evaluation.record.is_some() && !before.is_current;
             let promoted = if keeps_record { None } else { find_promoted_row(related, version)? };
-            let change = KeyChange::DeleteVersion { before, promoted: promoted.as_ref() };
+            let preceding = decode_row(related.preceding_version.as_ref())?;
+            let change = KeyChange::DeleteVersion {
+                before,
+                promoted: promoted.as_ref(),
+                preceding: preceding.as_ref(),
+            };
             released = self.apply_key_change(evaluation, change)?;
         }
         self.record_version_deletion(evaluation.context, position, version);
@@ -57,7 +62,12 @@ impl ObjectMachine {
         };
         let content =
             ObjectContent { locations: relocation.locations.clone(), ..before.row.packed.decode_content()? };
-        self.store_revision(evaluation, before, &content)
+        self.store_revision(
+            evaluation,
+            before,
+            &content,
+            decode_row(related.newest_versions.first())?.as_ref(),
+        )
     }
 
     pub(crate) fn update_metadata(
@@ -69,7 +79,9 @@ impl ObjectMachine {
             return Ok(self.record_failure(evaluation, WriteFailure::NoSuchKey));
         };
         match update.apply_to(row.packed.decode_content()?) {
-            Ok(content) => self.store_revision(evaluation, StoredVersion { row, is_current: true }, &content),
+            Ok(content) => {
+                self.store_revision(evaluation, StoredVersion { row, is_current: true }, &content, None)
+            }
             Err(failure) => Ok(self.record_failure(evaluation, failure)),
         }
     }
@@ -79,9 +91,10 @@ impl ObjectMachine {
         evaluation: &Evaluation<'_>,
         before: StoredVersion<'_>,
         content: &ObjectContent,
+        marker: Option<&RecordRow<'_>>,
     ) -> StorageResult<WriteOutcome> {
         let after = self.build_revision(evaluation, before.row, content)?;
-        let released = self.apply_key_change(evaluation, KeyChange::Revise { before, after })?;
+        let released = self.apply_key_change(evaluation, KeyChange::Revise { before, after, marker })?;
         let RecordStamp { version, revision, .. } = after.stamp;
         Ok(self.record_outcome(evaluation, WriteOutcome::Committed { version, revision }, released))
     }

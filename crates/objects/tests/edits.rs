@@ -188,6 +188,25 @@ fn refuse_the_earlier_locations_of_a_noncurrent_version_after_a_promotion() {
 }
 
 #[test]
+fn refuse_the_earlier_locations_of_a_version_that_was_relocated_behind_a_marker() {
+    for deletion_order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let mut key = TestKey::new(true, &build_locations([1]));
+        let first = key.get_record();
+        assert!(key.try_put(&build_locations([2])));
+        let condition = Condition::IfRevision { revision: key.get_record().revision, version: None };
+        let markers = [(); 2].map(|()| get_version(key.execute_write(Condition::None, Mutation::Delete)));
+        key.relocate_version(&first, &build_locations([3]));
+        assert!(key.try_put(&build_locations([4])));
+        let versions = [markers[0], markers[1], key.get_record().version];
+        for index in deletion_order {
+            key.execute_write(Condition::None, Mutation::DeleteVersion { version: versions[index] }).unwrap();
+        }
+        assert!(!key.try_write(condition, Mutation::Put(first.content)), "deletion_order={deletion_order:?}");
+        assert!(key.try_write(condition, build_mutation(&build_locations([3]))));
+    }
+}
+
+#[test]
 fn refuse_a_completion_with_released_bytes_and_keep_its_upload() {
     let mut key = TestKey::new(false, &build_locations([1]));
     let upload_id =

@@ -127,20 +127,29 @@ impl KeyState {
     fn record_relocations(&mut self, previous: &KeyState, is_upgraded: bool) {
         let current = self.find_record(None).map(|(version, _)| version);
         let mut released = Vec::new();
-        // The current version is the last one.
+        let newest = self.versions.keys().next_back().copied();
         for (version, stored) in &mut self.versions {
             if let Some(old) = previous.versions.get(version) {
                 let dropped = old.get_locations().iter().filter(|old| !stored.get_locations().contains(old));
                 let dropped: Vec<_> = dropped.collect();
                 stored.relocated.clone_from(&old.relocated);
                 released.extend(dropped.iter().copied());
-                for &location in if current == Some(*version) { &released } else { &dropped } {
+                for &location in if newest == Some(*version) { &released } else { &dropped } {
                     *stored.relocated.entry(location.clone()).or_default() |= is_upgraded;
                 }
             }
             if let Some((_, old)) = previous.find_record(None).filter(|_| current == Some(*version)) {
                 for (location, is_recorded) in &old.relocated {
                     *stored.relocated.entry(location.clone()).or_default() |= is_recorded;
+                }
+            }
+        }
+        for (version, deleted) in &previous.versions {
+            if !self.versions.contains_key(version)
+                && let Some((_, preceding)) = self.versions.range_mut(..version).next_back()
+            {
+                for (location, is_recorded) in &deleted.relocated {
+                    *preceding.relocated.entry(location.clone()).or_default() |= is_recorded;
                 }
             }
         }
