@@ -16,12 +16,12 @@ other known issues, existed only at version 5, where nothing new could be sent o
 
 ## Why the marker is enough
 
-The controller's first leader after the migration has a complete replica from before it, so its directory has the marker. A voter that is wiped
-afterwards gets its rows from such a leader. If a recovery loses the row of `legacy_counters`, the next leader with a marker stores later counters, which only
+The controller's first leader after the migration has a complete replica from before it, so its directory has the marker. A node that joins with an empty
+disk stores the marker of the member that admits it, before its own identity. By induction, every member has one. If a recovery loses the row of `legacy_counters`, the next leader with a marker stores later counters, which only
 refuses more imports. A directory of 0.2.0 whose version file is corrupt at that very start gets no marker; the next leader with one makes up for it.
 
 The first version tested for the version row instead. A review found that a rebuilt voter could lead before that row committed, and store it at `admin upgrade`, so that no later leader
-stored the counters. While such a voter leads, they are still missing.
+stored the counters.
 
 ## Traps
 
@@ -44,5 +44,6 @@ pass `admin upgrade`. Tests whose only subject was a rule of version 5, or a pro
 Another model read the migration, the tagged encoding and the deleted tests. A recovery that raises the version to 7 skips nothing: the survivor has the marker, and
 its epoch puts every deleted bucket above `IMPORTED_LOCATIONS_VERSION`.
 
-One gap was found by reading, and remains. A wiped voter can get its snapshot before the first leader's version row commits. If that leader then fails, and
-the wiped voter leads until `admin upgrade`, `legacy_counters` is never stored.
+It found one gap by reading. A wiped voter had no marker, and could get its snapshot before the first leader's `legacy_counters` committed. While it led, a recreated
+bucket could import collected bytes. The marker is therefore inherited (`inherit_migration_marker_before_joining`). It has its own variant of the join response, which
+needs no cluster version: a migration replaces every program, and has no rollback.

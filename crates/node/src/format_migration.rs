@@ -1,6 +1,7 @@
 //! The one-way migration of a data directory from cluster version 5, which releases 0.1.0 to 0.3.0 can have left, to 6.
 //!
 //! 1. The marker is stored. It stays, because the controller's first leader migrates that shard's rows only if it has one.
+//!    A node that joins with an empty disk inherits it, so every possible leader has one.
 //! 2. Version 6 is stored.
 //! 3. The rows of missed splits are erased if release 0.2.0 has run after 0.3.0.
 //!

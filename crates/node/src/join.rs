@@ -19,7 +19,7 @@ use zonemeta_storage::StorageResult;
 
 use crate::disk::{Disk, InitialCluster};
 use crate::peer_frame::FrameBody;
-use crate::{NodeSettings, PeerFrame};
+use crate::{NodeSettings, PeerFrame, format_migration};
 
 pub const JOIN_INTERVAL: Duration = Duration::from_millis(100);
 /// In a larger cluster a node skips ticks. Each request can cost its receiver a connection and a copy of the map.
@@ -45,6 +45,12 @@ pub(crate) enum JoinMessage {
         cluster_version: u32,
         response: JoinResponse,
     },
+    /// From a member with the marker of [`crate::format_migration`], which the new member inherits. No node of 0.3.0
+    /// belongs to such a cluster.
+    MigratedResponse {
+        cluster_version: u32,
+        response: JoinResponse,
+    },
 }
 
 /// From a member of the cluster.
@@ -64,10 +70,14 @@ impl JoinMessage {
         initial_cluster: Arc<InitialCluster>,
         map: &ClusterMap,
         cluster_version: u32,
+        is_migrated: bool,
     ) -> JoinMessage {
         let (nodes, controller) = (map.nodes.clone(), Box::new(map.controller.clone()));
         let response = JoinResponse { nonce, initial_cluster, nodes, controller };
-        JoinMessage::Response { cluster_version, response }
+        match is_migrated {
+            true => JoinMessage::MigratedResponse { cluster_version, response },
+            false => JoinMessage::Response { cluster_version, response },
+        }
     }
 
     pub fn into_frame(self) -> PeerFrame {
@@ -183,7 +193,12 @@ impl Joiner {
 
     /// Blocks on the disk when the node joins.
     pub fn handle_frame(&mut self, from: NodeId, frame: PeerFrame) -> StorageResult<()> {
-        let FrameBody::Join(JoinMessage::Response { cluster_version, response }) = frame.0 else {
+        let is_migrated = matches!(frame.0, FrameBody::Join(JoinMessage::MigratedResponse { .. }));
+        let FrameBody::Join(
+            JoinMessage::Response { cluster_version, response }
+            | JoinMessage::MigratedResponse { cluster_version, response },
+        ) = frame.0
+        else {
             return Ok(());
         };
         let JoinResponse { nonce, initial_cluster, nodes, controller } = response;
@@ -197,6 +212,9 @@ impl Joiner {
             return Ok(());
         }
         let map = ClusterMap { nodes, controller: *controller, ..initial_cluster.map.clone() };
+        if is_migrated {
+            self.disk.store_marker(format_migration::MARKER_NAME, true)?;
+        }
         self.join_cluster(initial_cluster, &map, cluster_version)
     }
 
@@ -292,5 +310,46 @@ impl Joiner {
         }
         self.disk.identity.initial_cluster = Some(initial_cluster);
         self.disk.write_identity()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use zonemeta_storage::memory::MemoryFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn inherit_migration_marker_before_joining() {
+        let nodes = Vec::from_iter((1..=3).map(|id| NodeInfo {
+            id: NodeId(id),
+            zone: format!("zone-{id}"),
+            address: format!("node-{id}:7400"),
+        }));
+        let map = zonemeta_placement::plan_initial_map(ClusterId(1), &nodes, 1).unwrap();
+        let initial_cluster = Arc::new(InitialCluster { map: map.clone(), disk_ids: BTreeMap::new() });
+        let settings = NodeSettings::new(NodeId(1), nodes, "/data".into());
+        for is_migrated in [false, true] {
+            for operation_count in 0.. {
+                let fs = Arc::new(MemoryFileSystem::new(0));
+                let open_disk = || Disk::open(fs.clone(), "/data".into(), NodeId(1), [1, 2]).unwrap();
+                let mut joiner =
+                    Joiner::new(settings.clone(), open_disk(), SmallRng::seed_from_u64(0)).unwrap();
+                let response =
+                    JoinMessage::build_response(joiner.nonce, initial_cluster.clone(), &map, 6, is_migrated);
+                fs.fail_after(Some(operation_count));
+                let is_complete = joiner.handle_frame(NodeId(2), response.into_frame()).is_ok();
+                fs.fail_after(None);
+                fs.simulate_power_loss();
+                let disk = open_disk();
+                if is_complete || disk.identity.initial_cluster.is_some() {
+                    assert_eq!(disk.has_marker(format_migration::MARKER_NAME).unwrap(), is_migrated);
+                }
+                if is_complete {
+                    break;
+                }
+            }
+        }
     }
 }

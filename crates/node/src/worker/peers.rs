@@ -42,8 +42,14 @@ impl Worker {
             {
                 let initial_cluster = self.node.initial_cluster.clone();
                 let version = self.node.map.get_cluster_version();
-                let frame = JoinMessage::build_response(nonce, initial_cluster, &self.context.map, version)
-                    .into_frame();
+                let frame = JoinMessage::build_response(
+                    nonce,
+                    initial_cluster,
+                    &self.context.map,
+                    version,
+                    self.node.is_migrated,
+                )
+                .into_frame();
                 self.effect_buffer.effects.push(Effect::Send { to: from, frame });
             }
             FrameBody::Join(_) => {}
