@@ -2,6 +2,7 @@
 //! checks the result. `docs/benchmark.md` is its manual.
 
 pub mod arguments;
+pub mod backlog;
 pub mod capacity;
 pub mod dataset;
 mod generator;

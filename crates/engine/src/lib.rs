@@ -61,6 +61,8 @@ pub struct EngineStatistics {
     pub table_count: usize,
     /// The most runs in one partition.
     pub max_run_count: usize,
+    /// The input of the tier merges that are due or running.
+    pub merge_debt_bytes: u64,
     /// The tables' blocks, including those that no run covers.
     pub data_bytes: u64,
     /// Indexes and filters.
@@ -150,6 +152,7 @@ impl TieredEngine {
             partition_count: partitions.len(),
             table_count: tables.len(),
             max_run_count: partitions.iter().map(|partition| partition.runs.len()).max().unwrap_or(0),
+            merge_debt_bytes: layout.compute_merge_debt(),
             data_bytes: tables.values().map(|run| run.table.descriptor.data_bytes).sum(),
             metadata_bytes: tables.values().map(|run| run.table.get_memory_bytes()).sum(),
         }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::io::Errno;
-use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+use rustix::mount::{MountFlags, UnmountFlags, mount, mount_remount, unmount};
 
 use crate::command::{CleanupGuard, run_program};
 use crate::loop_device::{DiskStatistics, LoopDevice};
@@ -16,6 +16,8 @@ use crate::namespaces::Namespaces;
 use crate::{check_errno, lock_mutex};
 
 const EXT4_IOC_SHUTDOWN: rustix::ioctl::Opcode = rustix::ioctl::opcode::read::<u32>(b'X', 125);
+/// Its argument is the start, the length and the shortest extent to discard.
+const FITRIM: rustix::ioctl::Opcode = rustix::ioctl::opcode::read_write::<[u64; 3]>(b'X', 121);
 const EXT4_GOING_FLAGS_NOLOGFLUSH: u32 = 2;
 /// Lazy initialization would write in the background during the measurement. Discarding a large image would stall
 /// the file system that holds the images of the other nodes.
@@ -60,6 +62,25 @@ impl Disk {
         self.mount_device(&device)?;
         self.excluded_statistics = Mutex::new(device.read_statistics());
         self.device = Some(device);
+        Ok(())
+    }
+
+    /// Returns the free blocks to the file system that holds the image, and keeps doing so until [`Self::stop_discards`].
+    pub fn start_discards(&self) -> Result<()> {
+        if self.device.is_some() {
+            let (directory, mut range) = (File::open(&self.directory)?, [0, u64::MAX, 0]);
+            // SAFETY: FITRIM reads and writes three `u64`.
+            check_errno(unsafe { libc::ioctl(directory.as_raw_fd(), FITRIM as _, &mut range) })
+                .with_context(|| format!("cannot discard the free blocks at {:?}", self.directory))?;
+            mount_remount(&self.directory, MountFlags::NOATIME, c"discard")?;
+        }
+        Ok(())
+    }
+
+    pub fn stop_discards(&self) -> Result<()> {
+        if self.device.is_some() {
+            mount_remount(&self.directory, MountFlags::NOATIME, c"nodiscard")?;
+        }
         Ok(())
     }
 

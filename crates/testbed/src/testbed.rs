@@ -72,8 +72,14 @@ impl Testbed {
         &self.unenforced
     }
 
-    /// Applies the disk and packet limits.
+    /// Keeps the disk images as small as their files, until [`Self::apply_limits`].
+    pub fn start_discards(&self) -> Result<()> {
+        self.cluster.nodes.iter().try_for_each(|node| node.disk.start_discards())
+    }
+
+    /// Applies the disk and packet limits. Also ends discards, because each blocks the writes to its image.
     pub fn apply_limits(&self) -> Result<()> {
+        self.cluster.nodes.iter().try_for_each(|node| node.disk.stop_discards())?;
         self.set_limits(&self.environment)
     }
 

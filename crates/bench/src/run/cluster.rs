@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use tokio::runtime::Runtime;
-use zonemeta_client::{Bootstrap, Client, ClientConfig, Options};
+use zonemeta_client::{Bootstrap, Client, ClientConfig, ClientTls, Options};
 use zonemeta_protocol::{
     ClusterId, ClusterMap, ClusterStatus, ControlRequest, ControlResponse, Error, ErrorCode, NodeId,
     NodeInfo, Operation, Output, Position, Reply, RequestBody, ShardStatus,
@@ -72,8 +72,8 @@ impl<'a> Cluster<'a> {
         })
     }
 
-    pub fn has_tls(&self) -> bool {
-        self.config.tls.is_some()
+    pub fn get_tls(&self) -> Option<ClientTls> {
+        self.config.tls.clone()
     }
 
     /// Returns the configurations of `client_count` clients, spread evenly over the zones.

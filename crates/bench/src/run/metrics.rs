@@ -6,13 +6,14 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use zonemeta_testbed::{Action, Fault, Testbed};
+use zonemeta_transport::{NODE_SERVER_NAME, TlsContext};
 
 /// Without the prefix `zonemeta_`.
-const METRIC_NAMES: [&str; 8] = [
+const METRIC_NAMES: [&str; 10] = [
     "elections_total",
     "transfers_total",
     "ready",
@@ -21,6 +22,8 @@ const METRIC_NAMES: [&str; 8] = [
     "catch_up_bytes_total",
     "peer_received_bytes_total",
     "background_budget_bytes_per_second",
+    "max_partition_runs",
+    "compaction_debt_bytes",
 ];
 const MAX_RESPONSE_BYTES: u64 = 16 << 20;
 /// Ends before the next progress line, also if a node is silent.
@@ -40,6 +43,7 @@ pub struct MetricSample {
 /// scrape and its end are not counted.
 pub struct MetricScraper<'a> {
     testbed: &'a Testbed,
+    tls: Option<TlsContext>,
     faults: &'a [Fault],
     initial_counts: Counts,
     /// By node index and the number of times that the node has been stopped.
@@ -63,12 +67,13 @@ fn sum_counts(counts: &BTreeMap<(usize, usize), Counts>) -> Counts {
 impl<'a> MetricScraper<'a> {
     pub async fn start(
         testbed: &'a Testbed,
+        tls: Option<TlsContext>,
         initial_node_count: usize,
         faults: &'a [Fault],
     ) -> Result<MetricScraper<'a>> {
         let mut counts = BTreeMap::new();
         for (node_index, node) in testbed.get_nodes()[..initial_node_count].iter().enumerate() {
-            let count = fetch_metrics(node.http_address, FIRST_SCRAPE_TIMEOUT)
+            let count = fetch_metrics(node.http_address, tls.clone(), FIRST_SCRAPE_TIMEOUT)
                 .await
                 .and_then(|metrics| extract_counts(&metrics));
             counts
@@ -76,6 +81,7 @@ impl<'a> MetricScraper<'a> {
         }
         Ok(MetricScraper {
             testbed,
+            tls,
             faults,
             initial_counts: sum_counts(&counts),
             counts,
@@ -92,8 +98,9 @@ impl<'a> MetricScraper<'a> {
     pub async fn scrape_nodes(&mut self) {
         let stop_counts = self.count_stops();
         let addresses = self.testbed.get_nodes().iter().map(|node| node.http_address);
-        let scrapes: Vec<_> =
-            addresses.map(|address| tokio::spawn(fetch_metrics(address, SCRAPE_TIMEOUT))).collect();
+        let scrapes: Vec<_> = addresses
+            .map(|address| tokio::spawn(fetch_metrics(address, self.tls.clone(), SCRAPE_TIMEOUT)))
+            .collect();
         let unix_time_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
         let mut nodes = Vec::new();
         for scrape in scrapes {
@@ -130,13 +137,24 @@ impl<'a> MetricScraper<'a> {
     }
 }
 
-async fn fetch_metrics(address: SocketAddr, limit: Duration) -> Result<Metrics> {
+async fn request_metrics(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    address: SocketAddr,
+) -> Result<String> {
+    // With HTTP/1.0 the body is not chunked, and it ends with the connection.
+    stream.write_all(format!("GET /metrics HTTP/1.0\r\nHost: {address}\r\n\r\n").as_bytes()).await?;
+    stream.flush().await?;
+    let mut response = String::new();
+    stream.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await?;
+    Ok(response)
+}
+
+async fn fetch_metrics(address: SocketAddr, tls: Option<TlsContext>, limit: Duration) -> Result<Metrics> {
     let fetch_response = async {
-        let mut stream = TcpStream::connect(address).await?;
-        // With HTTP/1.0 the body is not chunked, and it ends with the connection.
-        stream.write_all(format!("GET /metrics HTTP/1.0\r\nHost: {address}\r\n\r\n").as_bytes()).await?;
-        let mut response = String::new();
-        stream.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await.map(|_| response)
+        let stream = TcpStream::connect(address).await?;
+        let Some(tls) = tls else { return request_metrics(stream, address).await };
+        request_metrics(tls.get_connector().connect(NODE_SERVER_NAME.try_into()?, stream).await?, address)
+            .await
     };
     let response = timeout(limit, fetch_response).await??;
     let find_metric = |name: &'static str| {

@@ -17,6 +17,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, getrlimit};
 use tempfile::TempDir;
 use zonemeta_checker::CheckOptions;
 use zonemeta_client::{ClientConfig, ClientTls};
@@ -29,6 +30,7 @@ pub use self::metrics::MetricSample;
 pub use self::placement::PlacementSample;
 pub use self::resizing::ResizeReport;
 use crate::arguments::{ClusterArguments, LoadArguments, RunPlan};
+use crate::backlog::list_backlog_misses;
 use crate::dataset::{GroupDataset, build_datasets};
 use crate::generator::{HistorySettings, Worker, create_workers, join_thread};
 use crate::measurements::{MEASUREMENTS_FILE, TIMELINE_FILE};
@@ -39,6 +41,8 @@ use crate::workload::{ZONE_COUNT, scale_quantity};
 const HISTORY_DIRECTORY: &str = "history";
 /// The operations in flight per node before and after the schedule: enough to fill the servers' batches.
 const PENDING_OPERATIONS_PER_NODE: usize = 512;
+/// For the probes, the testbed and the history files.
+const SPARE_DESCRIPTOR_COUNT: u64 = 256;
 
 /// The state that the stages of a run share.
 struct Run<'a> {
@@ -68,6 +72,9 @@ pub fn run_on_testbed(
         "server binary {} does not exist; run `cargo build --release`",
         program.display()
     );
+    if arguments.proxy.count_cores() == 0 {
+        check_descriptor_limit(plan)?;
+    }
     let mut report = start_report(plan)?;
     let spare_node_count = plan.workload.count_added_nodes(plan.node_count);
     let node_count = plan.node_count + spare_node_count;
@@ -93,6 +100,9 @@ pub fn run_on_testbed(
         .map(|path| load_tls(&path.join("administrator")))
         .transpose()?;
     let testbed = Testbed::start(namespaces, settings.clone())?;
+    if plan.disk_directory.is_some() {
+        testbed.start_discards()?;
+    }
     for unenforced in testbed.get_unenforced() {
         eprintln!("unenforced: {unenforced}");
         report.unenforced.push(unenforced.field.clone());
@@ -122,6 +132,20 @@ pub fn run_on_testbed(
     }
     drop(testbed);
     finish_report(plan, report)
+}
+
+/// Fails unless each direct client of this process can connect to each node.
+fn check_descriptor_limit(plan: &RunPlan) -> Result<()> {
+    let client_count = scale_quantity(plan.workload.clients.count_per_node, plan.node_count);
+    let node_count = (plan.node_count * plan.share.process_count) as u64;
+    let required_count = client_count * node_count + SPARE_DESCRIPTOR_COUNT;
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    ensure!(
+        limit >= required_count,
+        "RLIMIT_NOFILE is {limit}; expected at least {required_count} for {client_count} clients of {node_count} nodes. \
+         Raise it with `ulimit -Hn`, or lower --clients-per-node"
+    );
+    Ok(())
 }
 
 /// Returns a directory with the files of `zonemeta admin init`.
@@ -161,6 +185,9 @@ pub fn run_on_existing_cluster(arguments: &LoadArguments) -> Result<Report> {
     let plan = arguments.build_plan()?;
     let mut config = ClientConfig::new(arguments.endpoint.clone());
     config.tls = arguments.credentials.as_deref().map(load_tls).transpose()?;
+    if arguments.proxy.is_empty() {
+        check_descriptor_limit(&plan)?;
+    }
     let mut report = start_report(&plan)?;
     (report.share, report.start_at_unix_s) = (Some(plan.share), plan.start_at_unix_s);
     let environment = &plan.workload.environment;
@@ -297,6 +324,8 @@ impl<'a> Run<'a> {
         }
         let start_cpu_time = self.cluster.read_proxy_cpu_time()?;
         let object_counts = self.measure_schedule(&status, report).context("the schedule failed")?;
+        report.target.misses.extend(list_backlog_misses(&report.metric_seconds, &report.faults));
+        report.target.is_met = report.target.misses.is_empty();
         let cpu_time = self.cluster.read_proxy_cpu_time()?.saturating_sub(start_cpu_time);
         let success_count: u64 = report.seconds.iter().map(|row| row.counts.succeeded).sum();
         report.proxy_cpu_us_per_op =

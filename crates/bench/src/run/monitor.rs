@@ -51,10 +51,14 @@ impl<'a> Monitor<'a> {
         load_clients: Vec<Client>,
     ) -> Result<Monitor<'a>> {
         let start_scraper = |testbed| {
-            cluster.runtime.block_on(MetricScraper::start(testbed, plan.node_count, &plan.workload.faults))
+            cluster.runtime.block_on(MetricScraper::start(
+                testbed,
+                cluster.get_tls(),
+                plan.node_count,
+                &plan.workload.faults,
+            ))
         };
-        // The scraper speaks only plain HTTP.
-        let scraper = cluster.testbed.filter(|_| !cluster.has_tls()).map(start_scraper).transpose()?;
+        let scraper = cluster.testbed.map(start_scraper).transpose()?;
         Ok(Monitor { cluster, plan, load_clients, scraper, printed_event_count: 0, printed_exit_count: 0 })
     }
 

@@ -110,6 +110,14 @@ pub fn compute_merge_pressure(layout: &Layout) -> f64 {
     ((run_count as f64 - low) / (high - low)).max(0.0)
 }
 
+impl Layout {
+    /// Returns the input bytes of the tier merges that are due or running.
+    pub fn compute_merge_debt(&self) -> u64 {
+        let partitions = (0..self.get_partitions().len()).map(|index| get_mergeable_runs(self, index));
+        partitions.map(|runs| sum_run_bytes(&runs[..count_due_runs(runs).unwrap_or(0)])).sum()
+    }
+}
+
 /// Returns how many of the newest runs are due for a merge.
 fn count_due_runs(runs: &[Run]) -> Option<usize> {
     // A backlog of small runs must not cause a merge of the large ones, which would increase the backlog.

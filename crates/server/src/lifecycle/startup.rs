@@ -111,7 +111,9 @@ fn open_and_serve(process: Arc<ProcessState>, sockets: NodeSockets, client: Clie
     let open_engine = |path: &Path| {
         let engine = TieredEngine::open(fs.clone(), path, engine_options.clone())?;
         let merge_thread_count = settings.worker_count.div_ceil(2);
-        Ok(Arc::new(engine.start_threads(&process.scheduler, merge_thread_count)?) as Arc<dyn Engine>)
+        let engine = Arc::new(engine.start_threads(&process.scheduler, merge_thread_count)?);
+        process.metrics.set_engine(&engine);
+        Ok(engine as Arc<dyn Engine>)
     };
     loop {
         let open = || {

@@ -1,6 +1,6 @@
 //! The node's Prometheus metrics and readiness. No label names a shard, a bucket or a client.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -9,6 +9,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
+use zonemeta_engine::TieredEngine;
 use zonemeta_liveness::STALL_TIMEOUT;
 use zonemeta_node::{AdmissionLimit, WorkerStatistics};
 use zonemeta_protocol::{HoldState, LatencyHistogram, MonotonicTime, Rejection, Traffic};
@@ -52,6 +53,9 @@ pub(crate) struct Metrics {
     disk_available_bytes: Gauge,
     damaged_ranges: Gauge,
     damage_incidents: Counter,
+    max_partition_runs: Gauge,
+    compaction_debt: Gauge,
+    engine: Mutex<Weak<TieredEngine>>,
     ready: Gauge,
     /// Has a value only with TLS.
     certificate_expiry: Family<[(&'static str, &'static str); 0], Gauge>,
@@ -131,6 +135,11 @@ impl Metrics {
             ("controller_silent", "1 while the controller does not answer this node's reports"),
         ]
         .map(|(name, help)| register_metric(&mut registry, name, help));
+        let [max_partition_runs, compaction_debt] = [
+            ("max_partition_runs", "The most sorted runs in one partition of the engine"),
+            ("compaction_debt_bytes", "The input of the merges that are due or running"),
+        ]
+        .map(|(name, help)| register_metric(&mut registry, name, help));
         let garbage_holds = register_metric(
             &mut registry,
             "garbage_holds",
@@ -194,6 +203,9 @@ impl Metrics {
             disk_available_bytes,
             damaged_ranges,
             damage_incidents,
+            max_partition_runs,
+            compaction_debt,
+            engine: Mutex::default(),
             certificate_expiry,
             traffic,
             ready,
@@ -215,6 +227,10 @@ impl Metrics {
             Rejection::PermissionDenied(_) => "permission_denied",
         };
         self.rejections.get_or_create(&[("reason", reason)]).inc_by(request_count as u64);
+    }
+
+    pub fn set_engine(&self, engine: &Arc<TieredEngine>) {
+        *self.engine.lock().unwrap() = Arc::downgrade(engine);
     }
 
     pub fn set_worker_count(&self, worker_count: usize) {
@@ -297,6 +313,11 @@ impl Metrics {
 
     pub fn encode_text(&self) -> String {
         self.ready.set(self.is_ready().into());
+        if let Some(engine) = self.engine.lock().unwrap().upgrade() {
+            let statistics = engine.collect_statistics();
+            self.max_partition_runs.set(statistics.max_run_count as i64);
+            self.compaction_debt.set(statistics.merge_debt_bytes as i64);
+        }
         encode_registry(&self.registry)
     }
 }
