@@ -1,7 +1,7 @@
 //! `zonemeta bucket`.
 
 use anyhow::Result;
-use zonemeta_protocol::{BucketOptions, BucketSummary, BucketUpdate, Output};
+use zonemeta_protocol::{BucketOptions, BucketSummary, BucketUpdate, ListBucketPage, Output};
 
 use crate::output::format_table_with_header;
 use crate::session::Session;
@@ -39,8 +39,15 @@ pub enum BucketCommand {
         #[arg(long, group = "settings")]
         versioning: bool,
     },
-    /// List all buckets
-    List,
+    /// List all buckets, or one page of them
+    List {
+        /// The size of the page, from 1 to 1000
+        #[arg(long, value_name = "COUNT")]
+        max_buckets: Option<u32>,
+        /// Continue after the page that printed this token
+        #[arg(long, value_name = "TOKEN")]
+        continuation_token: Option<String>,
+    },
     /// Delete an empty bucket
     Delete {
         /// The bucket name
@@ -59,10 +66,19 @@ pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Re
             session.client.delete_bucket(&bucket).await?;
             session.print_result(Output::Done, &format!("deleted bucket {bucket}"))
         }
-        BucketCommand::List => {
+        BucketCommand::List { max_buckets: None, continuation_token: None } => {
             let buckets = session.client.list_buckets().await?;
             let table = format_buckets(&buckets);
             session.print_result(Output::Buckets(buckets), &table)
+        }
+        BucketCommand::List { max_buckets, continuation_token } => {
+            let page =
+                session.client.list_bucket_page(ListBucketPage { continuation_token, max_buckets }).await?;
+            let mut text = format_buckets(&page.buckets);
+            if let Some(token) = &page.next_continuation_token {
+                text += &format!("\nmore buckets follow; continue with --continuation-token {token}");
+            }
+            session.print_result(Output::BucketPage(page), &text)
         }
         BucketCommand::Get { bucket } => print_bucket(session, session.client.get_bucket(&bucket).await?),
         BucketCommand::Update { bucket, versioning } => {

@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
-use zonemeta_protocol::{CatalogEntry, ControlRequest, Reply, RequestBody};
+use zonemeta_protocol::{CatalogEntry, CatalogQuery, Reply, RequestBody};
 
+use crate::bucket_cache::BucketCache;
 use crate::keys::{LookupKey, OperationKey, Source};
 use crate::listing::repetition::RepetitionCounts;
 use crate::routing::call::{CallRequest, Owner};
 use crate::routing::router::Router;
 
-const MAX_CACHED_BUCKET_COUNT: usize = 100_000;
+/// A larger catalog is not worth fetching for a client that may use little of it.
+const MAX_PREFETCHED_BUCKET_COUNT: usize = 25_000;
 /// A pass over the catalog starts after one miss for every this many cached buckets, and after at least two.
 const CACHED_BUCKETS_PER_MISS: usize = 16;
 
@@ -25,8 +27,7 @@ pub(crate) struct Lookup {
 
 #[derive(Default)]
 pub(crate) struct Buckets {
-    /// Only entries with a current bucket. A stale one is safe: its shards answer `BucketDeleted`.
-    entries: FxHashMap<String, Arc<CatalogEntry>>,
+    cache: BucketCache,
     lookups: FxHashMap<LookupKey, Lookup>,
     /// The scans of all listings of many stripes.
     pub scan_count: Arc<std::sync::atomic::AtomicUsize>,
@@ -44,24 +45,11 @@ pub(crate) struct Buckets {
 
 impl Buckets {
     pub fn find_entry(&self, name: &str) -> Option<&Arc<CatalogEntry>> {
-        self.entries.get(name)
+        self.cache.find_entry(name)
     }
 
     pub fn store_entry(&mut self, entry: &Arc<CatalogEntry>) {
-        // Version 0 stands for a name whose entry was purged, and has no order.
-        if entry.version > 0
-            && self.find_entry(&entry.name).is_some_and(|cached| cached.version > entry.version)
-        {
-            return;
-        }
-        if entry.current.is_none() {
-            self.entries.remove(&entry.name);
-            return;
-        }
-        if self.entries.len() >= MAX_CACHED_BUCKET_COUNT {
-            self.entries.clear();
-        }
-        self.entries.insert(entry.name.clone(), Arc::clone(entry));
+        self.cache.store_entry(entry);
     }
 
     pub fn join_lookup(&mut self, router: &mut Router, key: LookupKey, operation: OperationKey) {
@@ -77,7 +65,7 @@ impl Buckets {
         let name = key.name.clone();
         let request = match key.source {
             Source::Node => CallRequest::AnyNode(RequestBody::GetCachedBucket { name }),
-            Source::Controller => CallRequest::from_control(ControlRequest::GetBucket { name }),
+            Source::Controller => CatalogQuery::GetBucket { name }.into(),
         };
         router.start_shared_call(request, Owner::BucketLookup(key.clone()));
         self.lookups.insert(key, Lookup { waiters, later_waiters: Vec::new() });
@@ -88,8 +76,8 @@ impl Buckets {
     pub fn record_miss(&mut self, router: &mut Router) {
         self.miss_count += 1;
         let is_due = !self.prefetch_cursor.is_empty()
-            || self.miss_count >= 2 + self.entries.len() / CACHED_BUCKETS_PER_MISS;
-        if is_due && !self.is_prefetching && self.entries.len() < MAX_CACHED_BUCKET_COUNT / 4 {
+            || self.miss_count >= 2 + self.cache.get_entry_count() / CACHED_BUCKETS_PER_MISS;
+        if is_due && !self.is_prefetching && self.cache.get_entry_count() < MAX_PREFETCHED_BUCKET_COUNT {
             self.is_prefetching = true;
             let body = RequestBody::ListCachedBuckets { start_after: self.prefetch_cursor.clone() };
             router.start_shared_call(CallRequest::AnyNode(body), Owner::CatalogPrefetch);

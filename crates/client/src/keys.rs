@@ -26,7 +26,7 @@ pub(crate) enum RouteKey {
 pub(crate) enum Source {
     /// Any node's copy of the catalog, which may be stale.
     Node,
-    /// A linearizable read that starts after it is requested.
+    /// Any node's copy, after a controller read that starts after the entry is requested. It is linearizable.
     Controller,
 }
 

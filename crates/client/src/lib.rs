@@ -5,6 +5,7 @@
 
 mod batch;
 mod bootstrap;
+mod bucket_cache;
 mod bucket_shares;
 mod buckets;
 mod client;

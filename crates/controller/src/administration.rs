@@ -22,11 +22,11 @@ use crate::topology::MapChange;
 const MAX_NAMED_SHARDS: usize = 8;
 
 impl ControlMachine {
-    /// Answers `reply_id` from a job, because the status takes time in proportion to the map.
+    /// Starts a job for the status, which [`ControlMachine::finish_status`] takes with `reply_id`.
     pub(crate) fn administer_cluster(
         &mut self,
         context: &mut MachineContext<'_>,
-        reply_id: ReplyId,
+        reply_id: Option<ReplyId>,
         change: Option<ClusterChange>,
         is_dry_run: bool,
     ) -> Result<(), Error> {

@@ -4,12 +4,19 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use zonemeta_protocol::CatalogEntry;
+use zonemeta_protocol::{CatalogBounds, CatalogChanges, CatalogEntry, CatalogQuery, ControlResponse};
 
-/// Follows the catalog through `ListChanges`. It may be stale.
+use crate::catalog::{build_changes, collect_page};
+
+/// Bounds the time that one page of buckets spends on the names of deleted ones.
+const MAX_EXAMINED_NAME_COUNT: usize = 10_000;
+
+/// Follows the controller's catalog. It may be stale.
 #[derive(Debug, Default)]
 pub struct CatalogCache {
     entries: BTreeMap<String, Arc<CatalogEntry>>,
+    entries_by_version: BTreeMap<u64, Arc<CatalogEntry>>,
+    /// Every name whose latest change has at most this version has that change here.
     version: u64,
 }
 
@@ -27,13 +34,51 @@ impl CatalogCache {
         self.merge_entries(changes);
     }
 
+    /// Takes the answer to a request with an `after_version` of this cache. Returns whether an entry has changed.
+    pub fn apply_sync(&mut self, changes: CatalogChanges) -> bool {
+        // Another node may pass on entries from beyond its own version.
+        let last_entry = changes.entries.last().filter(|_| !changes.is_last_page);
+        let version = last_entry.map_or(u64::MAX, |entry| entry.version).min(changes.bounds.version);
+        self.version = self.version.max(version);
+        self.merge_entries(changes.entries)
+    }
+
+    /// Requires that the cache has the last page of the read that returned `bounds`.
+    pub fn answer_query(&self, query: &CatalogQuery, bounds: CatalogBounds) -> ControlResponse {
+        let is_retained = |entry: &&CatalogEntry| entry.version >= bounds.min_version;
+        match query {
+            CatalogQuery::GetBucket { name } => {
+                let entry = self.get_entry(name).filter(is_retained).cloned();
+                ControlResponse::Entry(entry.unwrap_or_else(|| bounds.build_missing_entry(name)))
+            }
+            CatalogQuery::ListBuckets { start_after, max_count } => {
+                let examined =
+                    self.iter_entries(start_after).filter(is_retained).zip(1..=MAX_EXAMINED_NAME_COUNT);
+                let listed = examined
+                    .filter(|(entry, count)| entry.current.is_some() || *count == MAX_EXAMINED_NAME_COUNT);
+                ControlResponse::Entries(collect_page(
+                    listed.map(|(entry, _)| entry).take(*max_count as usize),
+                ))
+            }
+            CatalogQuery::Sync(request) => {
+                let first_version = request.after_version.saturating_add(1).max(bounds.min_version);
+                let entries = self.entries_by_version.range(first_version..).map(|(_, entry)| &**entry);
+                ControlResponse::Changes(build_changes(*request, bounds, collect_page(entries)))
+            }
+        }
+    }
+
     /// Keeps the higher version of each name, and returns whether any has changed. The cache's version stays, because
     /// earlier changes may still be missing.
     pub fn merge_entries(&mut self, entries: Vec<CatalogEntry>) -> bool {
         let mut has_changed = false;
         for entry in entries {
             if entry.version > self.get_entry(&entry.name).map_or(0, |cached| cached.version) {
-                self.entries.insert(entry.name.clone(), Arc::new(entry));
+                let entry = Arc::new(entry);
+                if let Some(previous) = self.entries.insert(entry.name.clone(), entry.clone()) {
+                    self.entries_by_version.remove(&previous.version);
+                }
+                self.entries_by_version.insert(entry.version, entry);
                 has_changed = true;
             }
         }
@@ -45,7 +90,7 @@ impl CatalogCache {
         self.entries.values().cloned().collect()
     }
 
-    /// Returns the `after_version` of the next `ListChanges`.
+    /// Returns the `after_version` of the next request for changes.
     pub fn get_version(&self) -> u64 {
         self.version
     }

@@ -8,8 +8,8 @@ use zonemeta_protocol::limits::{
     MIN_RESTORED_VERSION_FLOOR, validate_new_bucket_name, validate_range,
 };
 use zonemeta_protocol::{
-    BucketId, BucketInfo, BucketLayout, BucketOptions, CatalogEntry, DeletionPhase, ERA_SHIFT, Error, NodeId,
-    Operation, Timestamp, UsedTimes,
+    BucketId, BucketInfo, BucketLayout, BucketOptions, CatalogBounds, CatalogChanges, CatalogEntry,
+    CatalogSync, DeletionPhase, ERA_SHIFT, Error, NodeId, Operation, Timestamp, UsedTimes,
 };
 
 use crate::ControlMachine;
@@ -78,11 +78,18 @@ impl Catalog {
     }
 
     pub fn get_entry(&self, name: &str) -> CatalogEntry {
-        self.entries.get(name).cloned().unwrap_or_else(|| {
-            let mut entry = CatalogEntry { name: name.to_owned(), ..CatalogEntry::default() };
-            entry.purged.horizon_ms = self.recovered_at_ms;
-            entry
-        })
+        self.entries.get(name).cloned().unwrap_or_else(|| self.get_bounds().build_missing_entry(name))
+    }
+
+    /// A recovery gives every entry a version of its era, so `min_version` exceeds that of every lost one.
+    fn get_bounds(&self) -> CatalogBounds {
+        let version = self.counters.catalog_version;
+        let min_version = self.names_by_version.keys().next().copied().unwrap_or(version + 1);
+        CatalogBounds { min_version, version, recovered_at_ms: self.recovered_at_ms }
+    }
+
+    pub fn answer_sync(&self, request: CatalogSync) -> CatalogChanges {
+        build_changes(request, self.get_bounds(), self.list_changes(request.after_version))
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = &CatalogEntry> {
@@ -296,6 +303,15 @@ pub fn collect_page<'a>(entries: impl Iterator<Item = &'a CatalogEntry>) -> Vec<
 pub fn is_page_full(page: &[CatalogEntry]) -> bool {
     page.len() >= MAX_PAGE_ENTRIES as usize
         || page.iter().map(count_items).sum::<usize>() >= MAX_ITEMS_PER_PAGE
+}
+
+/// `entries` is a result of [`collect_page`].
+pub(crate) fn build_changes(
+    request: CatalogSync,
+    bounds: CatalogBounds,
+    entries: Vec<CatalogEntry>,
+) -> CatalogChanges {
+    CatalogChanges { request, bounds, is_last_page: !is_page_full(&entries), entries }
 }
 
 fn count_items(entry: &CatalogEntry) -> usize {

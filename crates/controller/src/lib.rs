@@ -19,6 +19,7 @@ mod recovery;
 mod resumption_schedule;
 mod retention;
 mod rows;
+mod status_requests;
 mod topology;
 mod version_bases;
 

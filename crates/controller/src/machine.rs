@@ -10,7 +10,8 @@ use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_rang
 use zonemeta_protocol::{
     BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, ERA_SHIFT, Error,
     ErrorCode, Feature, HoldCounts, MAX_NODE_COUNT, MonotonicTime, NodeMode, Operation, PlacementRequest,
-    PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply, ShardId, ShardRequest, SigningKey,
+    PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply, RequestBody, ShardId, ShardRequest,
+    SigningKey,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
@@ -26,6 +27,7 @@ use crate::reconciliation::ReconciliationProgress;
 use crate::resumption_schedule::ResumptionSchedule;
 use crate::retention::Retention;
 use crate::rows::{self, Row, StoredState};
+use crate::status_requests::StatusRequests;
 use crate::topology::{MapChange, Topology};
 
 const MAX_PROPOSAL_BYTES: usize = 512 << 10;
@@ -51,7 +53,7 @@ enum LoadState {
 pub(crate) enum ReadResult {
     State(StoredState),
     Plan(Vec<PlannedChange>),
-    Status(ReplyId, PlacementStatus),
+    Status(Option<ReplyId>, PlacementStatus),
 }
 
 pub(crate) fn start_read(
@@ -64,6 +66,7 @@ pub(crate) fn start_read(
 pub struct ControlMachine {
     load_state: LoadState,
     pub(crate) catalog: Catalog,
+    announced_catalog_version: u64,
     pub(crate) pending_fences: PendingFences,
     signing_key: SigningKey,
     pub(crate) topology: Topology,
@@ -84,6 +87,7 @@ pub struct ControlMachine {
     pub(crate) epoch_progress: EpochProgress,
     pub(crate) reconciliation: ReconciliationProgress,
     resumptions: ResumptionSchedule,
+    pub(crate) status_requests: StatusRequests,
     /// The proposals that replication has not taken yet.
     batches: VecDeque<WriteBatchBuilder>,
     /// Of each unapplied proposal, including those in `batches`.
@@ -106,6 +110,7 @@ impl ControlMachine {
         counters.last_shard_id = counters.last_shard_id.max(bootstrap_map.shards.len() as u64);
         Ok(ControlMachine {
             load_state: LoadState::NotStarted,
+            announced_catalog_version: catalog.counters.catalog_version,
             catalog,
             pending_fences: PendingFences::new(),
             signing_key,
@@ -123,6 +128,7 @@ impl ControlMachine {
             epoch_progress: EpochProgress::default(),
             reconciliation: ReconciliationProgress::default(),
             resumptions: ResumptionSchedule::default(),
+            status_requests: StatusRequests::default(),
             batches: VecDeque::new(),
             waiters: VecDeque::new(),
         })
@@ -161,6 +167,7 @@ impl ControlMachine {
         if let Some(result) = result {
             self.respond_when_applied(context, reply_id, result);
         }
+        self.start_due_status(context);
     }
 
     /// Call before the first request if this node's directory once had cluster version 5. The rows alone do not tell such a
@@ -178,14 +185,15 @@ impl ControlMachine {
     ) -> Result<Option<PlacementResponse>, Error> {
         let now = context.now.monotonic;
         match request {
+            PlacementRequest::GetStatus { change: None } => self.queue_status_request(context, reply_id),
             PlacementRequest::GetStatus { change } => {
-                self.administer_cluster(context, reply_id, change, true)?
+                self.administer_cluster(context, Some(reply_id), change, true)?
             }
             PlacementRequest::Retired => return Err(Error::from_retired_request()),
             PlacementRequest::ChangeClusterOnce { change_count, token, change }
                 if change_count == self.change_count =>
             {
-                self.administer_cluster(context, reply_id, Some(change), false)?;
+                self.administer_cluster(context, Some(reply_id), Some(change), false)?;
                 // Also after a change without effect: `admin resume` must stop an earlier command that timed out.
                 self.change_count += 1;
                 self.write_row(rows::encode_change_count(self.change_count));
@@ -198,7 +206,7 @@ impl ControlMachine {
             PlacementRequest::ChangeClusterOnce { change_count, token, .. } => {
                 match self.change_tokens.get(&change_count) {
                     Some(&used) if used == token => {
-                        self.administer_cluster(context, reply_id, None, false)?
+                        self.administer_cluster(context, Some(reply_id), None, false)?
                     }
                     Some(_) => return Ok(Some(PlacementResponse::ChangeCount(self.change_count))),
                     None => return Ok(Some(PlacementResponse::ChangeExpired)),
@@ -229,7 +237,7 @@ impl ControlMachine {
         Ok(None)
     }
 
-    fn respond_when_applied(
+    pub(crate) fn respond_when_applied(
         &mut self,
         context: &mut MachineContext<'_>,
         reply_id: ReplyId,
@@ -262,6 +270,9 @@ impl ControlMachine {
             }
             ControlRequest::ListChanges { after_version } => {
                 return Ok(ControlResponse::Entries(catalog.list_changes(*after_version)));
+            }
+            ControlRequest::SyncCatalog(request) => {
+                return Ok(ControlResponse::Changes(catalog.answer_sync(*request)));
             }
             ControlRequest::ReportReconciliation { descriptor, catalog_era, report } => {
                 self.handle_reconciliation_report(context, descriptor, *catalog_era, report)?;
@@ -356,6 +367,19 @@ impl ControlMachine {
             batch.put_row(&key, &value);
         }
         self.insert_entry(now, entry);
+    }
+
+    /// Other nodes learn of a change from the answer to their next report.
+    fn announce_catalog_version(&mut self, context: &mut MachineContext<'_>) {
+        let version = self.catalog.counters.catalog_version;
+        if std::mem::replace(&mut self.announced_catalog_version, version) < version
+            && Feature::CatalogQueries.is_enabled(self.cluster_version)
+        {
+            for node_id in self.measurements.list_delayed_nodes(context.now.monotonic) {
+                let body = Box::new(RequestBody::AnnounceCatalogVersion(version));
+                self.run_when_applied(context, Operation::CallNode { node_id, body });
+            }
+        }
     }
 
     fn insert_entry(&mut self, now: MonotonicTime, mut entry: CatalogEntry) {
@@ -459,10 +483,7 @@ impl StateMachine for ControlMachine {
         match *output.downcast().expect("start_read starts every job") {
             ReadResult::State(stored) => self.finish_loading(context, stored),
             ReadResult::Plan(plan) => self.handle_plan(context.now.monotonic, plan),
-            ReadResult::Status(reply_id, status) => {
-                let response = ControlResponse::Placement(PlacementResponse::Status(status));
-                self.respond_when_applied(context, reply_id, Ok(response));
-            }
+            ReadResult::Status(reply_id, status) => self.finish_status(context, reply_id, status),
         }
         Ok(())
     }
@@ -491,10 +512,12 @@ impl StateMachine for ControlMachine {
     fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
         self.start_loading(context);
         if matches!(self.load_state, LoadState::Loaded) {
+            self.announce_catalog_version(context);
             self.tick_planning(context);
             self.tick_retention(context);
             self.tick_epochs(context);
             self.tick_reconciliation(context);
+            self.start_due_status(context);
         }
         context.effects.operations.extend(self.catalog.poll_purges());
         context.effects.operations.extend(self.resumptions.poll_resumptions(context.now.monotonic));

@@ -171,6 +171,11 @@ impl Measurements {
         now < self.delayed_until
     }
 
+    /// Returns the nodes whose next report is not due within the usual interval.
+    pub fn list_delayed_nodes(&self, now: MonotonicTime) -> Vec<NodeId> {
+        self.nodes.iter().filter(|(_, node)| now < node.reported_at).map(|(&id, _)| id).collect()
+    }
+
     fn record_shard(
         &mut self,
         now: MonotonicTime,

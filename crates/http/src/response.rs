@@ -7,10 +7,10 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use zonemeta_protocol::{
-    BucketSummary, ClusterStatus, Error, ErrorCode, GarbageHold, GarbageHolds, GarbagePage, HexBytes,
-    Imported, Location, ObjectContent, ObjectVersion, Outcome, Output, Page, PartPage, PlacementStatus,
-    Record, Reply, RequestId, Revised, ShardId, ShardVerification, Timestamp, UploadPage, UploadWritten,
-    Written,
+    BucketPage, BucketSummary, ClusterStatus, Error, ErrorCode, GarbageHold, GarbageHolds, GarbagePage,
+    HexBytes, Imported, Location, ObjectContent, ObjectVersion, Outcome, Output, Page, PartPage,
+    PlacementStatus, Record, Reply, RequestId, Revised, ShardId, ShardVerification, Timestamp, UploadPage,
+    UploadWritten, Written,
 };
 
 /// Suggested with a `retry_later` error that carries no delay of its own.
@@ -31,9 +31,7 @@ pub fn build_json_response(status: StatusCode, json: Body) -> Response {
 #[serde(untagged)]
 pub enum SuccessBody {
     Empty {},
-    Buckets {
-        buckets: Vec<BucketSummary>,
-    },
+    Buckets(BucketPage),
     Written(Written),
     Record(RecordBody),
     Page(Page),
@@ -136,7 +134,10 @@ impl SuccessBody {
     pub fn from_output(output: Output, key: String) -> SuccessBody {
         match output {
             Output::Done => SuccessBody::Empty {},
-            Output::Buckets(buckets) => SuccessBody::Buckets { buckets },
+            Output::Buckets(buckets) => {
+                SuccessBody::Buckets(BucketPage { buckets, next_continuation_token: None })
+            }
+            Output::BucketPage(page) => SuccessBody::Buckets(page),
             Output::Written(written) => SuccessBody::Written(written),
             Output::Record(record) => SuccessBody::Record(RecordBody::new(key, record, false)),
             Output::DeleteMarker(marker) => {

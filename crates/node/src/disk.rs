@@ -19,6 +19,8 @@ use zonemeta_protocol::{
 };
 use zonemeta_storage::{DiskSpace, FileSystem, MANIFEST_COPY_NAME, StorageError, StorageResult};
 
+use crate::catalog_file::{read_catalog_file, write_catalog_file};
+
 /// Covers the identity and map files, the log records and the rows.
 const FORMAT_VERSION: u32 = 5;
 /// Later versions have only added kinds of records and rows.
@@ -206,7 +208,7 @@ impl Disk {
 
     /// Returns the version and the entries of the stored catalog, if there is a readable one of `cluster_id`.
     pub(crate) fn read_catalog(&self, cluster_id: ClusterId) -> Option<(u64, Vec<CatalogEntry>)> {
-        match self.read_file::<(u64, _, _)>(CATALOG_FILE_NAME) {
+        match read_catalog_file(&*self.fs, &self.directory.join(CATALOG_FILE_NAME)) {
             Ok((stored_id, version, entries)) => {
                 return (stored_id == cluster_id.0).then_some((version, entries));
             }
@@ -222,7 +224,7 @@ impl Disk {
         version: u64,
         entries: Vec<&CatalogEntry>,
     ) -> StorageResult<()> {
-        self.write_file(CATALOG_FILE_NAME, &(cluster_id.0, version, entries))
+        write_catalog_file(&*self.fs, &self.directory.join(CATALOG_FILE_NAME), cluster_id.0, version, entries)
     }
 
     pub(crate) fn write_map(&self, map: &ClusterMap) -> StorageResult<()> {
@@ -298,7 +300,7 @@ impl Disk {
 
     /// Returns the entries of the catalog in `directory`. It writes nothing.
     pub fn read_catalog_entries(fs: &dyn FileSystem, directory: &Path) -> StorageResult<Vec<CatalogEntry>> {
-        read_file::<(u64, u64, _)>(fs, &directory.join(CATALOG_FILE_NAME)).map(|(_, _, entries)| entries)
+        read_catalog_file(fs, &directory.join(CATALOG_FILE_NAME)).map(|(_, _, entries)| entries)
     }
 
     pub fn get_disk_id(&self) -> DiskId {

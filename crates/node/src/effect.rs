@@ -46,6 +46,8 @@ pub enum Input {
     Child(Box<ChildReplica>),
     /// From [`Effect::Forward`].
     Migration(Box<crate::worker::MigratingShard>),
+    /// From [`Effect::Forward`].
+    Report(Box<crate::worker::ReportMessage>),
     OperationResult(Result<Output, Error>),
 }
 

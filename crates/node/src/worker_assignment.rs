@@ -108,6 +108,8 @@ impl WorkerAssignment {
             | RequestBody::GetMap { .. }
             | RequestBody::GetShards { .. }
             | RequestBody::ListCachedBuckets { .. }
+            | RequestBody::QueryCatalog(_)
+            | RequestBody::AnnounceCatalogVersion(_)
             | RequestBody::Retired
             | RequestBody::GetOutageId { .. }
             | RequestBody::WaiveOutage { .. }

@@ -39,6 +39,7 @@ impl RequestBody {
             | RequestBody::GetShards { .. }
             | RequestBody::GetCachedBucket { .. }
             | RequestBody::ListCachedBuckets { .. }
+            | RequestBody::QueryCatalog(_)
             | RequestBody::GetReplicas { .. } => Access::Read,
             RequestBody::InspectReplica { .. }
             | RequestBody::GetRecoveryState
@@ -52,7 +53,7 @@ impl RequestBody {
             | RequestBody::Bootstrap(_)
             | RequestBody::Retired
             | RequestBody::WaiveOutage { .. } => Access::Administer,
-            RequestBody::ExchangeRegistry(_) => Access::Coordinate,
+            RequestBody::ExchangeRegistry(_) | RequestBody::AnnounceCatalogVersion(_) => Access::Coordinate,
             RequestBody::Shard(_, request) => request.get_access(),
             RequestBody::Relay(_, request) => request.get_access(),
         }
@@ -94,11 +95,17 @@ impl ShardRequest {
 }
 
 impl ControlRequest {
+    /// Whether nodes send the request for themselves, so that its rate does not depend on the clients.
+    pub fn is_node_traffic(&self) -> bool {
+        matches!(self, ControlRequest::SyncCatalog(_)) || self.get_access() == Access::Coordinate
+    }
+
     fn get_access(&self) -> Access {
         match self {
             ControlRequest::GetBucket { .. }
             | ControlRequest::ListBuckets { .. }
             | ControlRequest::ListChanges { .. } => Access::Read,
+            ControlRequest::SyncCatalog(_) => Access::Inspect,
             ControlRequest::FenceRequest { .. } => Access::Write,
             ControlRequest::Epoch(EpochRequest::Get) => Access::Read,
             ControlRequest::Epoch(EpochRequest::Advance(_)) => Access::Administer,

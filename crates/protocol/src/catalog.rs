@@ -118,6 +118,11 @@ impl CatalogEntry {
         BucketSettings { versioning, ..self.updates.published.clone() }
     }
 
+    /// Returns the memory of `deleted` and `fences`.
+    pub fn estimate_history_bytes(&self) -> usize {
+        size_of_val(&self.deleted[..]) + self.fences.get_uuid_count() * size_of::<Uuid>()
+    }
+
     /// Returns the era of the controller that last changed the entry.
     pub fn get_era(&self) -> u64 {
         self.version / crate::CONTROLLER_COUNTS_PER_ERA
@@ -211,6 +216,8 @@ pub enum ControlRequest {
     /// Returns `Done`. `version` is that of the shard's committed [`crate::RetentionPolicy`], or `None` if it has had
     /// none since its recovery.
     ReportRetention { descriptor: Box<crate::ShardDescriptor>, version: Option<u64> },
+    /// Returns `Changes`.
+    SyncCatalog(crate::CatalogSync),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -222,4 +229,5 @@ pub enum ControlResponse {
     /// `None` below cluster version 7, and if the versions from before it leave no epoch.
     Epoch(Option<crate::EpochStatus>),
     Hold(crate::HoldResponse),
+    Changes(crate::CatalogChanges),
 }

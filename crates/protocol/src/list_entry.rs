@@ -143,9 +143,7 @@ impl Reply {
         }
         let get_range_bytes =
             |shard: &crate::ShardDescriptor| shard.range.start.0.len() + shard.range.end.0.len();
-        let get_entry_bytes = |entry: &crate::CatalogEntry| {
-            size_of_val(&entry.deleted[..]) + entry.fences.get_uuid_count() * size_of::<Uuid>()
-        };
+        let get_entry_bytes = crate::CatalogEntry::estimate_history_bytes;
         match self {
             Reply::Record(Some(record)) => record.len(),
             Reply::Scan(scan) => {
@@ -165,6 +163,7 @@ impl Reply {
             Reply::CachedBuckets(entries) => sum_sizes(entries, get_entry_bytes),
             Reply::Control(response) => match &**response {
                 ControlResponse::Entries(entries) => sum_sizes(entries, get_entry_bytes),
+                ControlResponse::Changes(changes) => sum_sizes(&changes.entries, get_entry_bytes),
                 _ => 0,
             },
             _ => 0,

@@ -36,7 +36,7 @@ pub enum NodeMode {
     Decommissioning,
 }
 
-/// What one worker sends the controller about once a second, and soon after its shards have changed.
+/// What a node sends the controller about once a second, and soon after its shards have changed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoadReport {
     pub node_id: NodeId,
@@ -59,7 +59,14 @@ impl LoadReport {
     /// With two boundaries of the largest size each, these take about a quarter of a frame.
     const MAX_SHARD_COUNT: usize = 512;
 
-    /// Returns reports that each fit in a frame. The controller takes the later ones for those of other workers.
+    /// Combines the reports of two workers of one node. At most one of them may be worker 0.
+    pub fn merge_report(mut self, mut later: LoadReport) -> LoadReport {
+        let is_overloaded = self.is_overloaded || later.is_overloaded;
+        let shards = self.shards.drain(..).chain(later.shards.drain(..)).collect();
+        LoadReport { is_overloaded, shards, ..if later.node.is_some() { later } else { self } }
+    }
+
+    /// Returns reports that each fit in a frame. Only the first describes the node.
     pub fn divide_report(mut self) -> Vec<LoadReport> {
         let remainder = self.shards.split_off(self.shards.len().min(LoadReport::MAX_SHARD_COUNT));
         let LoadReport { node_id, is_unreachable, .. } = self;

@@ -90,6 +90,10 @@ pub enum RequestBody {
     GetRecoveryState,
     /// Returns `Done` once the fence is durable and its replicas have stopped. Raises the node's cluster version to 7.
     StoreRecoveryFence(Box<crate::RecoveryFence>),
+    /// Returns `Control`. Refused below cluster version 7.
+    QueryCatalog(crate::CatalogQuery),
+    /// From the controller, for a node whose next report is delayed. Returns `Done`.
+    AnnounceCatalogVersion(u64),
 }
 
 /// The most positions in a [`RequestBody::GetShards`].

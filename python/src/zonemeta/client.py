@@ -95,6 +95,13 @@ class Client:
     def list_buckets(self) -> list[types.Bucket]:
         return self._execute_read("list_buckets", dict[str, list[types.Bucket]])["buckets"]
 
+    def paginate_buckets(
+        self, *, max_buckets: int = 1000, continuation_token: str | None = None
+    ) -> Iterator[types.BucketPage]:
+        return self._paginate_listing(
+            "list_buckets", types.BucketPage, max_buckets=max_buckets, continuation_token=continuation_token
+        )
+
     def put_object(
         self,
         bucket: str,

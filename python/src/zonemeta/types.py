@@ -158,6 +158,10 @@ class UploadPage(Page):
     common_prefixes: list[str]
 
 
+class BucketPage(Page):
+    buckets: list[Bucket]
+
+
 class GarbagePage(Page):
     entries: list[GarbageEntry]
 

@@ -1,7 +1,9 @@
 //! The operations on buckets.
 
 use zonemeta_protocol::limits::{MAX_VERSION_FLOOR, validate_range};
-use zonemeta_protocol::{BucketOptions, BucketSummary, BucketUpdate, Error, Operation, Output};
+use zonemeta_protocol::{
+    BucketOptions, BucketPage, BucketSummary, BucketUpdate, Error, ListBucketPage, Operation, Output,
+};
 
 use crate::client::{Client, execute_typed};
 
@@ -36,5 +38,9 @@ impl Client {
 
     pub async fn list_buckets(&self) -> Result<Vec<BucketSummary>, Error> {
         execute_typed!(self, Operation::ListBuckets, Output::Buckets)
+    }
+
+    pub async fn list_bucket_page(&self, request: ListBucketPage) -> Result<BucketPage, Error> {
+        execute_typed!(self, Operation::ListBucketPage(request), Output::BucketPage)
     }
 }

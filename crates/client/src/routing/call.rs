@@ -2,8 +2,8 @@
 
 use smallvec::SmallVec;
 use zonemeta_protocol::{
-    BucketId, ClusterMap, ControlRequest, Error, Flow, MonotonicTime, NodeId, Reply, RequestBody, ShardId,
-    ShardRequest,
+    BucketId, CatalogQuery, ClusterMap, ControlRequest, Error, Flow, MonotonicTime, NodeId, Reply,
+    RequestBody, ShardId, ShardRequest,
 };
 
 use super::slot_index::SlotIndex;
@@ -25,7 +25,17 @@ pub(crate) enum CallRequest {
     Positioned(ShardRequest),
 }
 
+impl From<CatalogQuery> for CallRequest {
+    fn from(query: CatalogQuery) -> CallRequest {
+        CallRequest::AnyNode(RequestBody::QueryCatalog(query))
+    }
+}
+
 impl CallRequest {
+    pub(super) fn find_catalog_query(&self) -> Option<&CatalogQuery> {
+        if let CallRequest::AnyNode(RequestBody::QueryCatalog(query)) = self { Some(query) } else { None }
+    }
+
     pub fn from_control(request: ControlRequest) -> CallRequest {
         CallRequest::Shard(ShardId::CONTROLLER, ShardRequest::Control(request))
     }
@@ -39,9 +49,10 @@ impl CallRequest {
         }
     }
 
-    /// Whether the leader may compute the answer for seconds, and would do so for each copy.
+    /// Whether a healthy node may take long to answer, and would do so for each copy.
     pub(super) fn may_be_long_read(&self) -> bool {
-        matches!(self, CallRequest::Shard(_, request) | CallRequest::Positioned(request)
+        self.find_catalog_query().is_some()
+            || matches!(self, CallRequest::Shard(_, request) | CallRequest::Positioned(request)
             if matches!(request, ShardRequest::Scan(_) | ShardRequest::Query { .. }))
     }
 

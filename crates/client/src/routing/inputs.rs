@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use slotmap::KeyData;
-use zonemeta_protocol::{Error, ErrorCode, MonotonicTime, Rejection, Reply, Response};
+use zonemeta_protocol::{CatalogQuery, Error, ErrorCode, MonotonicTime, Rejection, Reply, Response};
 
 use super::admission::LONG_TIMEOUT;
 use super::call::{Failure, Owner, Phase};
@@ -263,7 +263,13 @@ impl Router {
                 ErrorCode::InsufficientStorage,
                 format!("the disk of a replica of the shard at {address} is nearly full"),
             ),
-            Rejection::InvalidArgument(message) => Error::invalid_argument(message),
+            Rejection::InvalidArgument(message) => {
+                match self.calls[key].request.find_catalog_query().and_then(CatalogQuery::to_control_request)
+                {
+                    Some(request) => return self.redirect_to_controller(key, request),
+                    None => Error::invalid_argument(message),
+                }
+            }
             Rejection::PermissionDenied(message) => Error::new(ErrorCode::PermissionDenied, message),
         };
         self.finish_search(route_key);
@@ -285,7 +291,10 @@ impl Router {
     fn handle_overload(&mut self, copy: RequestCopy, retry_after_ms: u32) {
         self.finish_search(self.calls[copy.call].route_key);
         let now = self.get_time();
-        let message = format!("{} is overloaded", self.peers[copy.peer].address);
+        let mut message = format!("{} is overloaded", self.peers[copy.peer].address);
+        if self.calls[copy.call].request.find_catalog_query().is_some() {
+            message += ", or does not reach the controller";
+        }
         let error = build_retry_later(message, Some(retry_after_ms));
         let mut call = &mut self.calls[copy.call];
         if call.is_repeated_by_owner {

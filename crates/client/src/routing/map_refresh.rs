@@ -14,6 +14,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 /// A page holds the registry, and every node is a client, so a large cluster refreshes less often.
 const REFRESH_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
 const REFRESH_SHARD_COUNT: u32 = 256;
+/// A seed supplies only the first page, which is the whole map of a small cluster.
+const SEED_SHARD_COUNT: u32 = 512;
 /// A short outage dials only the nodes that requests wait for.
 const PROBE_DELAY: Duration = Duration::from_secs(1);
 
@@ -34,8 +36,10 @@ impl Router {
     fn start_map_fetch(&mut self) {
         let now = self.get_time();
         let body = if self.routes.map.is_none() {
-            let start = self.map_fetch.partial.as_ref().map(|(_, start)| start.clone()).unwrap_or_default();
-            RequestBody::GetMap { start, max_shard_count: u32::MAX }
+            match &self.map_fetch.partial {
+                Some((_, start)) => RequestBody::GetMap { start: start.clone(), max_shard_count: u32::MAX },
+                None => RequestBody::GetMap { start: Position::default(), max_shard_count: SEED_SHARD_COUNT },
+            }
         } else {
             if self.is_proxied() || now < self.map_fetch.next_refresh_at {
                 return;
@@ -92,7 +96,11 @@ impl Router {
             _ => return Err(build_protocol_error("Map")),
         };
         let page = Arc::unwrap_or_clone(page);
+        let is_first_page = self.map_fetch.partial.is_none();
         let page = if self.routes.map.is_some() { Some(page) } else { self.map_fetch.add_page(page)? };
+        if let Some((map, _)) = self.map_fetch.partial.as_ref().filter(|_| is_first_page) {
+            self.routes.draw_map_source(&mut self.core_context, &mut self.peers, &map.nodes);
+        }
         page.into_iter().for_each(|page| self.merge_page(page));
         Ok(())
     }

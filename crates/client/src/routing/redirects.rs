@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use zonemeta_protocol::{Error, NodeId, ShardDescriptor};
+use zonemeta_protocol::{ControlRequest, Error, NodeId, ShardDescriptor};
 
 use super::call::CallRequest;
 use super::copies::RequestCopy;
 use super::dispatch::MAX_PROBED_MEMBER_COUNT;
 use super::router::Router;
-use crate::keys::{PeerIndex, RouteKey};
+use crate::keys::{CallKey, PeerIndex, RouteKey};
 use crate::options::RetryPolicy;
 
 /// With backoff, these attempts take about two seconds, in which a new shard reaches the maps of the nodes.
@@ -104,6 +104,15 @@ impl Router {
             _ => self.start_search(key, self.get_time()),
         }
         self.start_hop(key, Some(next_peer));
+    }
+
+    /// Replaces a catalog query that a node has refused, as each does below cluster version 7.
+    pub(super) fn redirect_to_controller(&mut self, key: CallKey, request: ControlRequest) {
+        self.finish_search(RouteKey::AnyNode);
+        self.calls[key].request = CallRequest::from_control(request);
+        self.update_route_key(key);
+        self.calls[key].hop_count = 0;
+        self.start_hop(key, None);
     }
 
     /// Nothing else probes a member whose suspicion dates from an earlier fault.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, NodeInfo, Position, ShardDescriptor, ShardId};
 
@@ -187,17 +187,29 @@ impl Routes {
         Some(self.routes.entry(key).or_insert(route))
     }
 
+    fn insert_node(&mut self, peers: &mut Peers, node: &NodeInfo) -> PeerIndex {
+        let known_peer = self.find_node_peer(node.id).filter(|&peer| peers[peer].address == node.address);
+        let peer = known_peer.unwrap_or_else(|| peers.add_peer(node.address.clone(), Some(node.clone())));
+        self.routes.extend(Route::new(vec![peer]).map(|route| (RouteKey::Node(node.id), route)));
+        peer
+    }
+
+    /// Fetches the rest of the first map from a random one of `nodes`, because all clients may have the same seeds.
+    pub fn draw_map_source(&mut self, core_context: &mut CoreContext, peers: &mut Peers, nodes: &[NodeInfo]) {
+        let Some(node) = nodes.choose(&mut core_context.random) else { return };
+        let peer = self.insert_node(peers, node);
+        let route = self.find_route(RouteKey::AnyNode).expect("a seed has answered");
+        route.members.push(peer);
+        route.leader = peer;
+    }
+
     fn rebuild_routes(&mut self, core_context: &mut CoreContext, peers: &mut Peers) -> Vec<PeerIndex> {
         let Some(map) = self.map.clone() else { return Vec::new() };
         self.routes
             .retain(|key, _| !matches!(key, RouteKey::Node(node_id) if map.find_node(*node_id).is_none()));
-        let mut members = Vec::new();
-        for node in &map.nodes {
-            let known_peer = self.find_node_peer(node.id).filter(|&peer| peers[peer].address == node.address);
-            let peer = known_peer.unwrap_or_else(|| peers.add_peer(node.address.clone(), Some(node.clone())));
-            self.routes.extend(Route::new(vec![peer]).map(|route| (RouteKey::Node(node.id), route)));
-            members.push(peer);
-        }
+        let mut members = Vec::from_iter(map.nodes.iter().map(|node| self.insert_node(peers, node)));
+        // In any common order, all clients of a failed node would move to the same one.
+        members.shuffle(&mut core_context.random);
         map.iter_groups().for_each(|shard| _ = self.update_route(shard));
         let mut unused = self.routes.remove(&RouteKey::AnyNode).map_or(Vec::new(), |route| route.members);
         unused.retain(|peer| !members.contains(peer));

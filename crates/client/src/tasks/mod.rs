@@ -2,6 +2,7 @@
 //! results until it has an output.
 
 mod broadcast;
+mod bucket_list;
 mod bucket_summary;
 mod bucket_update;
 mod call;

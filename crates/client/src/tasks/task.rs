@@ -7,10 +7,11 @@ use zonemeta_protocol::{
     ProxyRouting, PutObject, ScanKind, WriteTarget,
 };
 
+use super::bucket_list::BucketListTask;
 use super::bucket_summary::BucketSummaryTask;
 use super::bucket_update::BucketUpdateTask;
 use super::call::CallTask;
-use super::catalog::CatalogTask;
+use super::catalog::CreationTask;
 use super::context::Context;
 use super::deletion::DeletionTask;
 use super::event::{Event, Step};
@@ -42,7 +43,8 @@ pub(crate) enum Task {
     BucketSummary(BucketSummaryTask),
     BucketUpdate(Box<BucketUpdateTask>),
     Call(CallTask),
-    Catalog(CatalogTask),
+    Creation(CreationTask),
+    BucketList(BucketListTask),
     Deletion(DeletionTask),
     Split(SplitTask),
     Status(StatusTask),
@@ -143,9 +145,10 @@ impl Task {
             }
             Operation::CreateBucket { bucket, stripe_count, options } => {
                 let creation_token = core_context.random.random();
-                Task::Catalog(CatalogTask::CreateBucket { bucket, stripe_count, creation_token, options })
+                Task::Creation(CreationTask { bucket, stripe_count, creation_token, options })
             }
-            Operation::ListBuckets => Task::Catalog(CatalogTask::ListBuckets(Vec::new())),
+            Operation::ListBuckets => Task::BucketList(BucketListTask::default()),
+            Operation::ListBucketPage(request) => Task::BucketList(BucketListTask::new_page(request)),
             Operation::CallNode { node_id, body } => Task::Call(CallTask::new_node_call(node_id, *body)),
             Operation::CallShard { shard_id, request } => Task::Call(CallTask::new(shard_id, *request)),
             Operation::LocateKey { bucket, key } => Task::Locate(LocateTask::new(bucket, key)),
@@ -182,7 +185,8 @@ impl Task {
             Task::BucketSummary(task) => task.handle_event(context, event),
             Task::BucketUpdate(task) => task.handle_event(context, event),
             Task::Call(task) => task.handle_event(context, event),
-            Task::Catalog(task) => task.handle_event(context, event),
+            Task::BucketList(task) => task.handle_event(context, event),
+            Task::Creation(task) => task.handle_event(context, event),
             Task::Deletion(task) => task.handle_event(context, event),
             Task::Split(task) => task.handle_event(context, event),
             Task::Status(task) => task.handle_event(context, event),

@@ -11,7 +11,7 @@ fn confirm_missing_bucket_with_controller_read_that_started_after_operation() {
     let node_lookup = harness.take_any_request();
     harness.assert_idle();
     harness.answer(&node_lookup, Ok(Reply::CachedBucket(None)));
-    let first_read = harness.take_request(1);
+    let first_read = harness.take_any_request();
     harness.assert_idle();
 
     harness.submit(get);
@@ -27,7 +27,7 @@ fn confirm_missing_bucket_with_controller_read_that_started_after_operation() {
     }
     // The bucket was created between the first read and the third operation.
     let entry = CatalogEntry { name: "videos".into(), ..build_entry(&[], Some(5)) };
-    harness.answer_next(1, Ok(build_entry_reply(entry)));
+    harness.answer_next(first_read.node, Ok(build_entry_reply(entry)));
     assert!(harness.results.is_empty());
     assert_eq!(harness.requests.back().unwrap().get_bucket_id(), 5);
 }
@@ -49,10 +49,10 @@ fn wait_while_catalog_still_shows_deleted_bucket() {
     let mut harness = Harness::new();
     harness.submit(build_get());
     harness.answer_next(1, DELETED);
-    harness.answer_get_bucket(build_entry(&[], Some(1)));
+    harness.answer_bucket_query(build_entry(&[], Some(1)));
     harness.assert_idle();
     harness.advance_time(25);
-    harness.answer_get_bucket(build_entry(&[1], None));
+    harness.answer_bucket_query(build_entry(&[1], None));
     assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
 }
 
@@ -61,7 +61,7 @@ fn read_from_recreated_bucket() {
     let mut harness = Harness::new();
     harness.submit(build_get());
     harness.answer_next(1, DELETED);
-    harness.answer_get_bucket(build_entry(&[1, 2], Some(3)));
+    harness.answer_bucket_query(build_entry(&[1, 2], Some(3)));
     assert_eq!(harness.take_request(1).get_bucket_id(), 3);
 }
 
@@ -74,7 +74,7 @@ fn visit_deleted_buckets_oldest_first_for_caller_request_id() {
         for expected_bucket_id in [1, 2, 3] {
             assert_eq!(harness.answer_next(1, DELETED).get_bucket_id(), expected_bucket_id);
         }
-        harness.answer_get_bucket(build_entry(&[1, 2, 3, 4], Some(5)));
+        harness.answer_bucket_query(build_entry(&[1, 2, 3, 4], Some(5)));
         assert_eq!(harness.answer_next(1, Ok(COMMITTED)).get_bucket_id(), 4);
         harness.take_output();
         harness.assert_idle();
@@ -133,7 +133,7 @@ fn report_no_such_bucket_for_outcome_only_after_the_controller_has_fenced_it() {
         let mut harness = Harness::new();
         harness.submit(Operation::GetOutcome { request_id: build_request_id() });
         harness.answer_next(1, DELETED);
-        harness.answer_get_bucket(build_entry(&[1, 2], None));
+        harness.answer_bucket_query(build_entry(&[1, 2], None));
         assert_eq!(harness.answer_next(1, DELETED).get_bucket_id(), 2);
         let fence = harness.answer_next(1, Ok(build_entry_reply(build_entry(&[1, 2], current_id))));
         assert!(matches!(
@@ -153,7 +153,7 @@ fn take_tombstone_as_proof_that_ambiguous_write_never_commits() {
     harness.submit(build_put(None));
     harness.answer_next(1, Err(Rejection::Indeterminate));
     harness.answer_next(1, DELETED);
-    harness.answer_get_bucket(build_entry(&[1], None));
+    harness.answer_bucket_query(build_entry(&[1], None));
     assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
 }
 
@@ -198,10 +198,14 @@ fn report_bucket_exists_unless_delayed_copy_could_create_bucket() {
 fn list_buckets_over_several_pages() {
     let mut harness = Harness::new();
     harness.submit(Operation::ListBuckets);
-    for (start_after, entries) in [("", vec![build_entry(&[], Some(1))]), (BUCKET, Vec::new())] {
-        let sent = harness.answer_next(1, Ok(Reply::Control(Box::new(ControlResponse::Entries(entries)))));
-        let expected = ControlRequest::ListBuckets { start_after: start_after.into() };
-        assert_eq!(sent.get_shard_request(), &ShardRequest::Control(expected));
+    let cursor = CatalogEntry { name: "deleted".into(), ..build_entry(&[2], None) };
+    for (start_after, entries) in
+        [("", vec![cursor]), ("deleted", vec![build_entry(&[], Some(1))]), (BUCKET, Vec::new())]
+    {
+        let sent = harness.take_any_request();
+        let expected = CatalogQuery::ListBuckets { start_after: start_after.into(), max_count: 1000 };
+        assert_eq!(sent.request.body, RequestBody::QueryCatalog(expected));
+        harness.answer(&sent, Ok(Reply::Control(Box::new(ControlResponse::Entries(entries)))));
     }
     let expected = BucketSummary {
         stripe_depth: 0,
@@ -218,10 +222,10 @@ fn list_buckets_over_several_pages() {
 fn bypass_cache_when_no_shard_is_asked() {
     let mut harness = Harness::new();
     harness.submit(build_list(0));
-    harness.answer_get_bucket(build_entry(&[], Some(1)));
+    harness.answer_bucket_query(build_entry(&[], Some(1)));
     harness.take_output();
     harness.submit(build_list(0));
-    harness.answer_get_bucket(build_entry(&[1], None));
+    harness.answer_bucket_query(build_entry(&[1], None));
     assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
 }
 
@@ -253,7 +257,7 @@ fn restart_listing_in_recreated_bucket() {
     harness.submit(build_list(10));
     harness.answer_next(1, DELETED);
     let stale_scan = harness.take_request(1);
-    harness.answer_get_bucket(build_entry(&[1], Some(2)));
+    harness.answer_bucket_query(build_entry(&[1], Some(2)));
     answer_empty_scan(&mut harness, &stale_scan);
     for _ in 0..2 {
         assert!(harness.results.is_empty());
@@ -297,10 +301,13 @@ fn run_few_listings_of_many_stripes_at_once_and_finish_all() {
 }
 
 #[test]
-fn list_buckets_through_proxy_in_pages() {
+fn list_buckets_through_proxy_of_previous_release_in_pages() {
     let mut harness = Harness::new_cold(CoreSettings::new(vec!["endpoint:1".into()]));
     harness.submit(Operation::ListBuckets);
     harness.answer_next(1, Ok(Reply::Proxy));
+    let refused = harness.answer_next(1, Err(Rejection::InvalidArgument("cannot decode".into())));
+    let page_operation = Operation::ListBucketPage(ListBucketPage::default());
+    assert_eq!(refused.request.body, RequestBody::Execute(EncodedOperation::new(&page_operation)));
     for (start_after, entries) in [("", vec![build_entry(&[], Some(1))]), (BUCKET, Vec::new())] {
         let page = Output::Reply(Box::new(Reply::Control(Box::new(ControlResponse::Entries(entries)))));
         let sent = harness.answer_next(1, Ok(Reply::Executed(Box::new(Ok(page)))));
@@ -309,4 +316,60 @@ fn list_buckets_through_proxy_in_pages() {
     }
     let Output::Buckets(buckets) = harness.take_output() else { panic!("expected Output::Buckets") };
     assert_eq!(Vec::from_iter(buckets.iter().map(|bucket| &bucket.name)), [BUCKET]);
+}
+
+#[test]
+fn end_a_page_of_buckets_with_a_token_only_if_another_bucket_follows() {
+    for (names, expected_token) in [(&["bbb", "ccc"][..], None), (&["bbb", "ccc", "ddd"], Some("ccc"))] {
+        let mut harness = Harness::new();
+        let request = ListBucketPage { continuation_token: Some("aaa".into()), max_buckets: Some(2) };
+        harness.submit(Operation::ListBucketPage(request));
+        harness.answer_in_rounds(|sent| {
+            let RequestBody::QueryCatalog(CatalogQuery::ListBuckets { start_after, .. }) = &sent.request.body
+            else {
+                panic!("{sent:?}")
+            };
+            let name = names.iter().find(|&&name| name > start_after.as_str());
+            let entry = name.map(|&name| CatalogEntry { name: name.into(), ..build_entry(&[], Some(1)) });
+            Ok(Reply::Control(Box::new(ControlResponse::Entries(Vec::from_iter(entry)))))
+        });
+        let Output::BucketPage(page) = harness.take_output() else { panic!("expected Output::BucketPage") };
+        assert_eq!(Vec::from_iter(page.buckets.iter().map(|bucket| &bucket.name)), ["bbb", "ccc"]);
+        assert_eq!(page.next_continuation_token.as_deref(), expected_token);
+    }
+}
+
+#[test]
+fn repeat_a_rejected_query_at_another_node_and_a_refused_one_at_the_controller() {
+    let mut harness = Harness::new();
+    harness.submit(build_list(0));
+    let first = harness.take_any_request();
+    harness.answer(&first, Err(OVERLOADED));
+    let second = harness.wait_for_request().unwrap();
+    assert!(second.node != first.node && second.request.body == first.request.body, "{second:?}");
+    harness.answer(&second, Err(Rejection::InvalidArgument("cluster_version is 6".into())));
+    harness.answer_get_bucket(build_entry(&[1], None));
+    assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
+}
+
+#[test]
+fn query_the_catalog_for_get_bucket_only_if_a_shard_does_not_confirm_the_cached_entry() {
+    let mut harness = Harness::new();
+    let mut updated = CatalogEntry { version: 3, ..build_entry(&[], Some(1)) };
+    updated.current.as_mut().unwrap().is_versioned = true;
+    let settings = updated.get_settings();
+    for (settings, entry) in
+        [(BucketSettings::default(), None), (settings.clone(), Some(updated)), (settings, None)]
+    {
+        harness.submit(Operation::GetBucket { bucket: BUCKET.into() });
+        harness.answer_next(1, Ok(Reply::BucketSettings(Box::new(settings.clone()))));
+        entry.into_iter().for_each(|entry| harness.answer_bucket_query(entry));
+        assert!(
+            matches!(harness.take_output(), Output::Bucket(bucket) if bucket.versioning == settings.versioning)
+        );
+    }
+    harness.submit(Operation::GetBucket { bucket: BUCKET.into() });
+    harness.answer_next(1, DELETED);
+    harness.answer_bucket_query(CatalogEntry { version: 6, ..build_entry(&[1], None) });
+    assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
 }

@@ -16,7 +16,7 @@ fn reject_a_position_outside_the_key_space() {
 fn let_a_node_check_the_role_for_an_empty_acknowledgement() {
     let mut harness = Harness::new();
     harness.submit(Operation::AcknowledgeGarbage { bucket: BUCKET.into(), garbage_ids: Vec::new() });
-    harness.answer_get_bucket(build_entry(&[], Some(1)));
+    harness.answer_bucket_query(build_entry(&[], Some(1)));
     harness.answer_next(1, Err(Rejection::PermissionDenied("role is read-only".into())));
     assert_eq!(harness.take_error().code, ErrorCode::PermissionDenied);
 }
@@ -26,7 +26,7 @@ fn filter_an_entry_through_many_later_buckets_in_few_round_trips() {
     let build_location = |volume_id| Location { volume_id, ..Location::default() };
     let mut harness = Harness::new();
     harness.submit(Operation::ListGarbage(ListGarbage { bucket: BUCKET.into(), ..ListGarbage::default() }));
-    harness.answer_get_bucket(build_entry(&Vec::from_iter(1..1000), Some(1000)));
+    harness.answer_bucket_query(build_entry(&Vec::from_iter(1..1000), Some(1000)));
     let mut entries = vec![ListEntry::Garbage {
         key: KEY.into(),
         uuid: Uuid::nil(),
@@ -69,15 +69,18 @@ fn keep_garbage_listings_of_recreated_bucket_within_charged_memory() {
     };
     let mut filter_count = 0;
     while let Some(sent) = harness.requests.pop_front() {
-        match sent.get_shard_request().clone() {
-            ShardRequest::Control(_) => harness.answer(&sent, Ok(build_entry_reply(catalog_entry.clone()))),
+        let RequestBody::Shard(_, request) = sent.request.body.clone() else {
+            harness.answer(&sent, Ok(build_entry_reply(catalog_entry.clone())));
+            continue;
+        };
+        match request {
             ShardRequest::Scan(scan) => {
                 let entries = (0..7).map(build_garbage).collect();
                 let response = ScanResponse { entries, reached: scan.range.end, is_size_limited: false };
                 harness.answer(&sent, Ok(Reply::Scan(response)));
             }
             ShardRequest::Query { query: KeyQuery::FilterGarbage { .. }, .. } => filter_count += 1,
-            request => panic!("request is {request:?}; expected a catalog read, a scan or a filter"),
+            request => panic!("request is {request:?}; expected a scan or a filter"),
         }
     }
     assert!(filter_count > 0, "no listing has started a filter call");
@@ -94,7 +97,7 @@ fn scan_garbage_page(harness: &mut Harness, continuation_token: Option<String>) 
         Operation::ListGarbage(request),
         build_options(5000, u32::MAX, RetryPolicy::Immediate),
     );
-    harness.answer_get_bucket(build_entry(&Vec::from_iter(1..=500), Some(501)));
+    harness.answer_bucket_query(build_entry(&Vec::from_iter(1..=500), Some(501)));
     for sent in std::mem::take(&mut harness.requests) {
         let ShardRequest::Scan(scan) = sent.get_shard_request().clone() else { panic!("expected a scan") };
         let build_garbage = |key| ListEntry::Garbage {
@@ -173,7 +176,7 @@ fn known_issue_exceed_charged_memory_with_locations_in_garbage_listings() {
         if !harness.results.is_empty() {
             break;
         }
-        harness.answer_get_bucket(build_entry(&[], Some(1)));
+        harness.answer_bucket_query(build_entry(&[], Some(1)));
         let sent = harness.take_any_request();
         let ShardRequest::Scan(scan) = sent.get_shard_request().clone() else { panic!("expected a scan") };
         let response =

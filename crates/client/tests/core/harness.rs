@@ -143,6 +143,16 @@ impl Harness {
         self.answer_control(ControlRequest::GetBucket { name: BUCKET.into() }, entry);
     }
 
+    #[track_caller]
+    pub fn answer_bucket_query(&mut self, entry: CatalogEntry) {
+        let sent = self.take_any_request();
+        assert_eq!(
+            sent.request.body,
+            RequestBody::QueryCatalog(CatalogQuery::GetBucket { name: BUCKET.into() })
+        );
+        self.answer(&sent, Ok(build_entry_reply(entry)));
+    }
+
     pub fn disconnect(&mut self, connection: ConnectionId, disconnect: Disconnect) {
         self.connections.remove(&connection);
         self.core.handle_disconnect(self.get_now(), connection, disconnect);

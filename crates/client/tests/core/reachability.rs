@@ -138,6 +138,7 @@ fn get_bucket_without_controller_only_if_shard_confirms_it() {
         while let Some(sent) = harness.wait_for_request() {
             let result = match sent.request.body {
                 RequestBody::Shard(ShardId(0 | 1), _) => Err(Rejection::NotLeader { leader: None }),
+                RequestBody::QueryCatalog(_) => Err(OVERLOADED),
                 RequestBody::Shard(_, ShardRequest::Bucket(_)) if shard_settings.is_none() => {
                     Err(Rejection::InvalidArgument(String::new()))
                 }

@@ -10,7 +10,7 @@ fn measure_filter_request(location_count: usize) -> Option<usize> {
     let mut harness = Harness::new();
     let request = ListGarbage { bucket: BUCKET.into(), min_age_ms: Some(MAX_INTEGER), ..Default::default() };
     harness.submit(Operation::ListGarbage(request));
-    harness.answer_get_bucket(build_entry(&[1], Some(2)));
+    harness.answer_bucket_query(build_entry(&[1], Some(2)));
     let (blob_id, extent) = ([0xFF; MAX_BLOB_ID_BYTES][..].into(), Some(MAX_INTEGER));
     let location = Location { volume_id: MAX_INTEGER, blob_id, offset: extent, length: extent };
     let (key, locations) = ("\0".repeat(MAX_KEY_BYTES), vec![location; location_count]);

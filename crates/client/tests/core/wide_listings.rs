@@ -85,6 +85,7 @@ fn list_group_sizes(round_trip_ms: u64) -> Vec<usize> {
     entry.current.as_mut().unwrap().layout.stripe_count = 1024;
     harness.submit(Operation::ListObjects(ListObjects { bucket: "wide".into(), ..Default::default() }));
     let lookup = harness.take_any_request();
+    harness.advance_time(round_trip_ms);
     harness.answer(&lookup, Ok(Reply::CachedBucket(Some(Box::new(entry)))));
     let mut sizes = Vec::new();
     while harness.results.is_empty() {

@@ -1,10 +1,10 @@
 //! The operations on buckets.
 
-use zonemeta_protocol::limits::{MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH, MAX_VERSION_FLOOR};
-use zonemeta_protocol::{BucketOptions, BucketSummary, BucketUpdate, Operation};
+use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH, MAX_VERSION_FLOOR};
+use zonemeta_protocol::{BucketOptions, BucketPage, BucketSummary, BucketUpdate, ListBucketPage, Operation};
 
 use super::define_endpoints;
-use crate::grpc::{convert_fields, convert_values, proto};
+use crate::grpc::{convert_fields, proto};
 use crate::request::{define_request, narrow_integer};
 
 define_endpoints! {
@@ -12,7 +12,7 @@ define_endpoints! {
     "get_bucket"(GetBucketRequest), GetBucket -> Bucket: Bucket(bucket) => bucket;
     "update_bucket"(UpdateBucketRequest), UpdateBucket -> Bucket: Bucket(bucket) => bucket;
     "delete_bucket"(DeleteBucketRequest), DeleteBucket -> Empty: Empty {} => ();
-    "list_buckets"(ListBucketsRequest), ListBuckets -> BucketList: Buckets { buckets } => buckets;
+    "list_buckets"(ListBucketsRequest), ListBuckets -> BucketList: Buckets(page) => page;
 }
 
 define_request! {
@@ -42,12 +42,16 @@ define_request! {
 
 define_request! { DeleteBucketRequest { bucket: String } => Operation::DeleteBucket { bucket } }
 
-define_request! { ListBucketsRequest {} => Operation::ListBuckets }
-
-convert_values! {
-    Vec<BucketSummary> => proto::BucketList: |buckets| proto::BucketList { buckets: buckets.convert()? };
+define_request! {
+    ListBucketsRequest { continuation_token: Option<String>, max_buckets: Option<u64> } => {
+        let max_buckets = narrow_integer("max_buckets", max_buckets, 1, MAX_PAGE_ENTRIES)?;
+        let request = ListBucketPage { continuation_token, max_buckets };
+        // A caller that names neither may not know of pages.
+        if request == ListBucketPage::default() { Operation::ListBuckets } else { Operation::ListBucketPage(request) }
+    }
 }
 
 convert_fields! {
+    BucketPage => proto::BucketList { buckets, next_continuation_token }
     BucketSummary => proto::Bucket { name, stripe_count, stripe_depth, versioning, version_floor, created_at }
 }

@@ -293,9 +293,13 @@ impl EffectBuffer {
         self.response_charges.drain(..).for_each(|charge| self.read_bytes.release_charge(charge));
     }
 
+    pub fn has_worker_reply_capacity(&self) -> bool {
+        self.response_bytes < MAX_WORKER_REPLY_BYTES
+    }
+
     /// Admits a read of the worker's own state, which belongs to no flow and is answered at once.
     pub fn admit_worker_read(&mut self) -> Result<(), Rejection> {
-        if self.response_bytes < MAX_WORKER_REPLY_BYTES {
+        if self.has_worker_reply_capacity() {
             return Ok(());
         }
         self.rejection_counts[AdmissionLimit::ReadBytes as usize] += 1;
@@ -303,8 +307,21 @@ impl EffectBuffer {
     }
 
     pub fn send_response(&mut self, connection: ConnectionId, id: u64, result: Result<Reply, Rejection>) {
-        self.response_bytes += result.as_ref().map_or(0, Reply::estimate_read_bytes);
-        self.send_timed_response(connection, id, self.now, result);
+        let size_bytes = result.as_ref().map_or(0, Reply::estimate_read_bytes);
+        self.send_held_response(connection, id, self.now, size_bytes, result);
+    }
+
+    /// Answers a request that has waited without a share of any budget. `size_bytes` is that of `result`.
+    pub fn send_held_response(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+        received_at: MonotonicTime,
+        size_bytes: usize,
+        result: Result<Reply, Rejection>,
+    ) {
+        self.response_bytes += size_bytes;
+        self.send_timed_response(connection, id, received_at, result);
     }
 
     fn send_timed_response(

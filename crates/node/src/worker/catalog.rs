@@ -10,22 +10,21 @@ use std::time::Duration;
 use zonemeta_controller::{CatalogCache, compute_max_name_count};
 use zonemeta_protocol::{CatalogEntry, ControlRequest, MonotonicTime, NodeId, Operation, RequestBody};
 
+use super::catalog_sync::SyncState;
 use super::{NodeContext, Worker};
 use crate::effect::JobResult;
 use crate::{Effect, Job};
 
-/// A request whose result is not recognized, such as an error, is repeated after this long.
-const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// The whole catalog is written after a change, so this limits the writes to about 500 KB/s.
 const WRITE_INTERVAL_PER_ENTRY: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
 pub(super) struct CatalogCopy {
     pub cache: CatalogCache,
-    request_at: MonotonicTime,
+    pub sync: SyncState,
     /// The last name of the latest page from another node.
     peer_cursor: String,
-    has_unstored_changes: bool,
+    pub has_unstored_changes: bool,
     write_at: MonotonicTime,
     is_writing: Arc<AtomicBool>,
     exceeds_limit: bool,
@@ -45,14 +44,6 @@ impl Worker {
         self.catalog.cache.iter_entries("")
     }
 
-    /// Call with the controller's catalog version.
-    pub(super) fn follow_catalog(&mut self, version: u64) {
-        let is_due = self.index == 0 && self.context.now.monotonic >= self.catalog.request_at;
-        if is_due && version > self.catalog.cache.get_version() {
-            self.request_catalog_changes();
-        }
-    }
-
     /// Call on worker 0 with each measurement. Below half of the limit, an idle cluster sends nothing.
     pub(super) fn report_catalog_limit(&mut self) {
         let name_count = self.catalog.cache.get_name_count();
@@ -68,21 +59,6 @@ impl Worker {
             let (node_id, max_name_count) = (self.context.node_id, max_name_count as u64);
             let request = ControlRequest::ReportCatalogLimit { node_id, max_name_count };
             self.effect_buffer.effects.push(Effect::RunOperation(request.into()));
-        }
-    }
-
-    fn request_catalog_changes(&mut self) {
-        self.catalog.request_at = self.context.now.monotonic + RETRY_INTERVAL;
-        let request = ControlRequest::ListChanges { after_version: self.catalog.cache.get_version() };
-        self.effect_buffer.effects.push(Effect::RunOperation(request.into()));
-    }
-
-    pub(super) fn handle_catalog_changes(&mut self, changes: Vec<CatalogEntry>) {
-        self.catalog.request_at = self.context.now.monotonic;
-        if !changes.is_empty() {
-            self.catalog.cache.apply_changes(changes);
-            self.catalog.has_unstored_changes = true;
-            self.request_catalog_changes();
         }
     }
 

@@ -1,4 +1,4 @@
-//! A worker's exchange with the controller: it reports its shards, and receives changes to them and to the
+//! A node's exchange with the controller: it reports its shards, and receives changes to them and to the
 //! map. Nothing here is needed for reads, writes or failover.
 
 use std::sync::Arc;
@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use zonemeta_protocol::{
     ClusterMap, ControlRequest, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeId,
-    NodeReport, Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, RetentionPeriods,
-    ShardRequest, Traffic, WIRE_VERSION,
+    NodeReport, Output, PlacementResponse, Reply, Request, RequestBody, RetentionPeriods, ShardRequest,
+    Traffic, WIRE_VERSION,
 };
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
+use super::load_reports::ReportSchedule;
 use super::rebuild::is_recovered_since;
 use super::rollback::ArbiterReporting;
 use crate::core_speed::CoreSpeedEstimator;
@@ -22,7 +23,7 @@ use crate::join::verify_zone;
 use crate::shard::Shard;
 use crate::{ConnectionId, Effect, Job};
 
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Changes to shards are stored at most this often, because the whole map is written. A restart fetches the rest.
 const MAP_WRITE_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -32,15 +33,9 @@ pub(super) struct ControlLink {
     traffic: Traffic,
     measured_traffic: (MonotonicTime, Traffic),
     core_speed: CoreSpeedEstimator,
-    report_at: MonotonicTime,
-    report_delay: Duration,
+    pub reports: ReportSchedule,
     damage_report_at: MonotonicTime,
-    is_awaiting_directives: bool,
-    /// The sum of the generations of the shards in the last report. It changes with them and with leadership.
-    reported_generations: u64,
-    /// Another page of map changes is due once the map has this version.
-    next_page_after: Option<u64>,
-    is_overloaded: bool,
+    pub is_overloaded: bool,
     map_write_at: MonotonicTime,
     is_updating_map: Arc<AtomicBool>,
     is_storing_drain: Arc<AtomicBool>,
@@ -50,7 +45,7 @@ pub(super) struct ControlLink {
 }
 
 /// A recovered shard serves only after a whole copy, and former voters trust the controller's map meanwhile.
-fn is_recovery_unmapped(shard: &Shard, map: &ClusterMap) -> bool {
+pub(super) fn is_recovery_unmapped(shard: &Shard, map: &ClusterMap) -> bool {
     let local = shard.replica.get_descriptor();
     local.get_era() > 0 && local.get_era() > map.get_group_at(local.id, &local.range.start).get_era()
 }
@@ -83,37 +78,6 @@ impl Worker {
         total.combine_counts(previous, u64::saturating_sub).scale_to_second(now - measured_at)
     }
 
-    /// Reports at each interval, and in between when the planner is waiting for the news.
-    pub(super) fn tick_control(&mut self) {
-        let now = self.context.now.monotonic;
-        self.report_arbiters();
-        self.control.is_overloaded |= self.get_admission_filter().is_some();
-        let leaders = self
-            .shards
-            .values()
-            .filter(|shard| shard.is_leader() || is_recovery_unmapped(shard, &self.context.map));
-        let generations =
-            leaders.map(|shard| shard.replica.get_descriptor().generation).fold(0, u64::wrapping_add);
-        let control = &mut self.control;
-        let is_measuring = now >= control.report_at + control.report_delay;
-        let has_news = generations != control.reported_generations
-            || control.next_page_after.is_some_and(|version| version <= self.context.map.version);
-        if !is_measuring && (!has_news || control.is_awaiting_directives) {
-            return;
-        }
-        if is_measuring {
-            (control.report_at, control.report_delay) = (now + REPORT_INTERVAL, Duration::ZERO);
-        }
-        (control.reported_generations, control.next_page_after) = (generations, None);
-        control.is_awaiting_directives = true;
-        for report in self.build_load_report(is_measuring).divide_report() {
-            self.effect_buffer.effects.push(Effect::RunOperation(PlacementRequest::Report(report).into()));
-        }
-        if is_measuring && self.index == 0 {
-            self.report_catalog_limit();
-        }
-    }
-
     /// Names the voters that need a peer's rows, so that no drain of that peer completes. Call while there is damage.
     pub(super) fn report_damage(&mut self) {
         let now = self.context.now.monotonic;
@@ -132,7 +96,7 @@ impl Worker {
         }
     }
 
-    fn build_load_report(&mut self, is_measuring: bool) -> LoadReport {
+    pub(super) fn build_load_report(&mut self, is_measuring: bool) -> LoadReport {
         let traffic = is_measuring.then(|| self.measure_traffic());
         let is_unreachable = self.is_down();
         let leaders = self.shards.values_mut().filter(|shard| {
@@ -194,17 +158,18 @@ impl Worker {
                 self.handle_decommissions(decommissions)
             }
             ControlResponse::Entries(changes) => self.handle_catalog_changes(changes),
+            ControlResponse::Changes(changes) => self.finish_sync(changes),
             _ => {}
         }
         Ok(())
     }
 
-    fn handle_directives(&mut self, directives: Directives) -> StorageResult<()> {
+    pub(super) fn handle_directives(&mut self, directives: Directives) -> StorageResult<()> {
         let now = self.context.now.monotonic;
-        self.control.is_awaiting_directives = false;
+        self.share_directives(&directives);
         self.record_controller_map(directives.map_version);
         let report_delay = Duration::from_millis(directives.report_delay_ms.into());
-        self.control.report_delay = report_delay;
+        self.control.reports.record_answer(report_delay);
         self.discovery.controller_silent_since = now + report_delay;
         self.adopt_cluster_version(directives.cluster_version);
         self.context.is_drained = directives.is_drained;
@@ -218,7 +183,8 @@ impl Worker {
         if let Some(delta) = &directives.map_delta {
             // The controller uses a node only after it has reported the version of its registration.
             verify_zone(&self.node.settings, &delta.added_nodes)?;
-            self.control.next_page_after = (delta.version < directives.map_version).then_some(delta.version);
+            self.control.reports.next_page_after =
+                (delta.version < directives.map_version).then_some(delta.version);
             if delta.removed_nodes.contains(&self.context.node_id) {
                 tracing::info!("this node is decommissioned, and can be stopped");
             }

@@ -35,6 +35,7 @@ impl Worker {
             .find_deadline(has_work, !self.context.log_buffer.is_empty())
             .into_iter()
             .chain(release_at)
+            .chain(self.find_catalog_deadline())
             .chain(self.effect_buffer.read_batch.find_deadline())
             .fold(self.maintenance.tick_at, MonotonicTime::min)
     }

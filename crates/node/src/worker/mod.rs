@@ -1,6 +1,7 @@
 //! A worker owns a set of shards and never blocks. This file holds its state and its two entry points.
 
 mod catalog;
+mod catalog_sync;
 mod checkpoint;
 mod children;
 mod cluster_version;
@@ -8,6 +9,7 @@ mod control;
 mod damage;
 mod discovery;
 mod leader_hints;
+mod load_reports;
 mod long_reads;
 mod maintenance;
 mod membership;
@@ -43,6 +45,7 @@ use self::catalog::CatalogCopy;
 use self::control::ControlLink;
 use self::damage::DamageState;
 use self::discovery::Discovery;
+pub(crate) use self::load_reports::ReportMessage;
 use self::maintenance::Maintenance;
 pub(crate) use self::migration::MigratingShard;
 use self::migration::Migrations;
@@ -199,6 +202,7 @@ impl Worker {
             Input::Completion(completion) => self.handle_job_result(completion.0?)?,
             Input::Child(child) => self.start_child(*child)?,
             Input::Migration(migrating) => self.receive_shard(*migrating)?,
+            Input::Report(message) => self.handle_report_message(*message)?,
             Input::OperationResult(result) => self.handle_operation_result(result)?,
         }
         Ok(())
@@ -216,6 +220,7 @@ impl Worker {
             if is_tick_due {
                 self.handle_tick()?;
                 self.expire_relayed_requests();
+                self.reject_expired_queries();
                 self.reject_expired_long_reads()?;
                 self.advance_shards()?;
             }
@@ -230,6 +235,7 @@ impl Worker {
         if !self.context.log_buffer.is_empty() && self.batching.take_log_slot(now.monotonic) {
             self.submit_log_write();
         }
+        self.advance_catalog();
         self.send_relay_frames();
         self.attach_leader_hints();
         self.effect_buffer.take_effects(effects);

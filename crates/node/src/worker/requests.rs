@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zonemeta_controller::collect_page;
-use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Request, RequestBody};
+use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Request, RequestBody, ShardRequest};
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
+use super::catalog_sync::HeldQuery;
 use crate::admission::{AdmissionFilter, AdmissionLimit, Arrival, QueueDecision, estimate_cost};
 use crate::redirect::{build_map_page, reject_missing_shard, select_shards};
 use crate::shard::{AdmittedRequest, Shard};
@@ -85,6 +86,10 @@ impl Worker {
                     }
                     return self.evaluate_request(arrival);
                 }
+                // In the queue it would get the share of one bucket, and only it can move load off this node.
+                if matches!(&arrival.request, ShardRequest::Control(request) if request.is_node_traffic()) {
+                    return self.evaluate_request(arrival);
+                }
                 let decision = self.requests.push_request(self.context.now.monotonic, arrival);
                 return decision.map_or(Ok(()), |decision| self.handle_decision(decision));
             }
@@ -121,6 +126,16 @@ impl Worker {
             }
             RequestBody::ListCachedBuckets { start_after } => {
                 Ok(Reply::CachedBuckets(collect_page(self.catalog.cache.iter_entries(&start_after))))
+            }
+            RequestBody::QueryCatalog(query) => {
+                let (request_id, timeout) = (request.id, Duration::from_millis(request.timeout_ms.into()));
+                let held = HeldQuery { connection, request_id, received_at, timeout, query };
+                let Err(rejection) = self.hold_catalog_query(held) else { return Ok(()) };
+                Err(rejection)
+            }
+            RequestBody::AnnounceCatalogVersion(version) => {
+                self.follow_catalog(version);
+                Ok(Reply::Done)
             }
             RequestBody::GetReplicas { .. } => Ok(Reply::Replicas {
                 worker_count: self.node.settings.worker_count as u32,

@@ -3,7 +3,9 @@
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::limits::{MAX_RESTORED_VERSION_FLOOR, MAX_STRIPE_COUNT, validate_range};
+use crate::limits::{
+    MAX_PAGE_ENTRIES, MAX_RESTORED_VERSION_FLOOR, MAX_STRIPE_COUNT, validate_bucket_name, validate_range,
+};
 use crate::{BucketOptions, Error, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -35,6 +37,34 @@ impl Serialize for BucketSummary {
         fields.serialize_field("created_at", created_at)?;
         fields.end()
     }
+}
+
+/// Requests one page of the buckets, by name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ListBucketPage {
+    pub continuation_token: Option<String>,
+    /// 1 to 1,000; the default is 1,000.
+    pub max_buckets: Option<u32>,
+}
+
+impl ListBucketPage {
+    pub(super) fn validate(&self) -> Result<(), Error> {
+        validate_range("max_buckets", self.max_buckets.unwrap_or(1), 1, MAX_PAGE_ENTRIES)?;
+        self.continuation_token.as_deref().map_or(Ok(()), validate_bucket_name).map_err(|_| {
+            Error::invalid_argument(
+                "continuation_token is malformed; expected a next_continuation_token of list_buckets",
+            )
+        })
+    }
+}
+
+/// Requires the tagged encoding.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketPage {
+    pub buckets: Vec<BucketSummary>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_continuation_token: Option<String>,
 }
 
 pub(super) fn validate_creation(stripe_count: Option<u16>, options: &BucketOptions) -> Result<(), Error> {

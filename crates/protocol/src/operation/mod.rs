@@ -94,6 +94,8 @@ pub enum Operation {
     GarbageHold(Box<HoldRequest>),
     /// Returns `Record` or `DeleteMarker`. `version` defaults to the latest.
     GetRecordOrMarker { bucket: String, key: String, version: Option<u64> },
+    /// Returns `BucketPage`.
+    ListBucketPage(ListBucketPage),
 }
 
 // The columns are the name, the access, the routing through proxies, the target, the memory, and the validation of
@@ -141,6 +143,7 @@ define_operation_table! {
     DeleteBucket { bucket } => "delete_bucket", Administer, Unrepeatable, Bucket(bucket),
         Memory::STRIPE_CALLS, Ok(());
     ListBuckets {} => "list_buckets", Read, Paged, Catalog, Memory::CATALOG, Ok(());
+    ListBucketPage(request) => "list_buckets", Read, Any, Cluster, Memory::BUCKET_PAGE, request.validate();
     PurgeBucket { bucket, deleted } => "purge_bucket", Administer, Any, Bucket(bucket),
         Memory::NONE, buckets::validate_stripe_count(deleted.layout.stripe_count);
     ResumeBucketDeletion { bucket, .. } => "resume_bucket_deletion", Administer, Any, Bucket(bucket),
@@ -196,4 +199,5 @@ pub enum Output {
     GarbageHold(crate::GarbageHold),
     GarbageHolds(crate::GarbageHolds),
     DeleteMarker(Box<crate::ObjectVersion>),
+    BucketPage(BucketPage),
 }

@@ -95,7 +95,8 @@ impl OperationMemory {
     pub(super) const PART_PAGE: Self =
         Self { max_result_bytes: Self::CONTENT_PAGE.max_result_bytes / 4, ..Self::CONTENT_PAGE };
     pub(super) const STATUS: Self = Self { max_result_bytes: 10 << 20, ..Self::NONE };
-    /// `list_buckets` has no pages, and takes 250 bytes per bucket. This exceeds any share, so one runs at a time.
+    pub(super) const BUCKET_PAGE: Self = Self { max_result_bytes: 2 << 20, ..Self::NONE };
+    /// `list_buckets` without pages takes 250 bytes per bucket. This exceeds any share, so one runs at a time.
     pub(super) const CATALOG: Self = Self { max_result_bytes: 1 << 30, ..Self::NONE };
 
     pub(super) const fn from_request(request_bytes: usize) -> Self {

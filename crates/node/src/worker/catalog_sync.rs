@@ -1,0 +1,212 @@
+//! Keeps worker 0's copy of the catalog current, and answers linearizable queries from it.
+//!
+//! A query waits for the last page of a sync that was requested after its arrival. The nodes of a zone form groups, and
+//! only the last of each, its *relay*, syncs with the controller. For the relay, the sync of another node is a query. So
+//! every sync includes a controller read that began after it, and no node serves many others.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zonemeta_protocol::limits::{validate_bucket_name, validate_range};
+use zonemeta_protocol::{
+    CatalogBounds, CatalogChanges, CatalogEntry, CatalogQuery, CatalogSync, ClusterMap, ControlRequest,
+    ControlResponse, Error, Feature, MonotonicTime, NodeId, Operation, Rejection, Reply, RequestBody,
+};
+
+use super::Worker;
+use crate::{ConnectionId, Effect};
+
+/// A worker cannot tell which of its operations has failed, so a sync without an answer is repeated after this long.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
+/// The interval of a node's syncs for each node that shares their destination. It limits the controller to 2,000 per second.
+const SYNC_INTERVAL_PER_NODE: Duration = Duration::from_micros(500);
+/// After a timeout, a node syncs with the controller itself for this long.
+const RELAY_BYPASS_TIME: Duration = Duration::from_secs(30);
+/// The client then asks another node, because this one may be cut off from the controller.
+const MAX_HOLD_TIME: Duration = Duration::from_millis(750);
+const MAX_HELD_QUERY_COUNT: usize = 16_384;
+/// Bounds the memory of a held query. Every bucket name is shorter.
+const MAX_CURSOR_BYTES: usize = 64;
+const QUERY_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 25 };
+
+pub(super) struct HeldQuery {
+    pub connection: ConnectionId,
+    pub request_id: u64,
+    pub received_at: MonotonicTime,
+    pub timeout: Duration,
+    pub query: CatalogQuery,
+}
+
+#[derive(Default)]
+pub(super) struct SyncState {
+    /// Each with the `last_number` at its arrival.
+    queries: VecDeque<(u64, HeldQuery)>,
+    /// The latest catalog version that the controller has named.
+    announced_version: u64,
+    last_number: u64,
+    is_outstanding: bool,
+    /// When the sync after `last_number` may start, once that is answered.
+    next_sync_at: MonotonicTime,
+    timeout_at: MonotonicTime,
+    relay_bypassed_until: MonotonicTime,
+    /// The latest sync that has returned a last page, and its result.
+    completed_number: u64,
+    bounds: CatalogBounds,
+}
+
+impl SyncState {
+    fn has_answerable_query(&self) -> bool {
+        self.queries.front().is_some_and(|(number, _)| *number < self.completed_number)
+    }
+}
+
+/// Returns the relay of `node_id`, and the size of a group. A relay never has a lower ID, so different maps cause no cycle.
+fn find_relay(map: &ClusterMap, node_id: NodeId) -> Option<(NodeId, usize)> {
+    let zone = &map.find_node(node_id)?.zone;
+    let zone_ids = Vec::from_iter(map.nodes.iter().filter(|node| node.zone == *zone).map(|node| node.id));
+    let group_size = (zone_ids.len() + 1).isqrt();
+    let group = zone_ids.chunks(group_size).find(|group| group.contains(&node_id))?;
+    Some((*group.last()?, group_size))
+}
+
+fn validate_query(query: &CatalogQuery, cluster_version: u32) -> Result<(), Error> {
+    Feature::CatalogQueries.check_enabled(cluster_version, "a catalog query")?;
+    match query {
+        CatalogQuery::GetBucket { name } => validate_bucket_name(name),
+        CatalogQuery::ListBuckets { start_after, .. } => {
+            validate_range("the length of start_after", start_after.len(), 0, MAX_CURSOR_BYTES)
+        }
+        CatalogQuery::Sync(_) => Ok(()),
+    }
+}
+
+impl Worker {
+    /// Call on worker 0 with the controller's catalog version.
+    pub(super) fn follow_catalog(&mut self, version: u64) {
+        self.catalog.sync.announced_version = version;
+    }
+
+    pub(super) fn hold_catalog_query(&mut self, held: HeldQuery) -> Result<(), Rejection> {
+        validate_query(&held.query, self.context.cluster_version)
+            .map_err(|error| Rejection::InvalidArgument(error.message))?;
+        let sync = &mut self.catalog.sync;
+        if sync.queries.len() >= MAX_HELD_QUERY_COUNT {
+            return Err(QUERY_REJECTION);
+        }
+        sync.queries.push_back((sync.last_number, held));
+        Ok(())
+    }
+
+    /// Call at each tick.
+    pub(super) fn reject_expired_queries(&mut self) {
+        let now = self.context.now.monotonic;
+        self.catalog.sync.queries.retain(|(_, held)| {
+            let is_expired = now - held.received_at >= held.timeout.min(MAX_HOLD_TIME);
+            if is_expired {
+                self.effect_buffer.send_held_response(
+                    held.connection,
+                    held.request_id,
+                    held.received_at,
+                    0,
+                    Err(QUERY_REJECTION),
+                );
+            }
+            !is_expired
+        });
+    }
+
+    /// Returns when [`Worker::advance_catalog`] is due.
+    pub(super) fn find_catalog_deadline(&self) -> Option<MonotonicTime> {
+        let has_answer = self.catalog.sync.has_answerable_query();
+        has_answer.then_some(self.context.now.monotonic).or(self.find_sync_deadline())
+    }
+
+    /// Call after each group of inputs.
+    pub(super) fn advance_catalog(&mut self) {
+        self.answer_queries();
+        if self.find_sync_deadline().is_some_and(|deadline| deadline <= self.context.now.monotonic) {
+            self.start_sync();
+        }
+    }
+
+    /// Returns when the next sync is due, if one is needed.
+    fn find_sync_deadline(&self) -> Option<MonotonicTime> {
+        let sync = &self.catalog.sync;
+        let is_needed = sync.queries.back().is_some_and(|(number, _)| *number >= sync.completed_number)
+            || sync.announced_version > self.catalog.cache.get_version();
+        is_needed.then_some(if sync.is_outstanding { sync.timeout_at } else { sync.next_sync_at })
+    }
+
+    fn start_sync(&mut self) {
+        let (now, node_id) = (self.context.now.monotonic, self.context.node_id);
+        let sync = &mut self.catalog.sync;
+        if std::mem::replace(&mut sync.is_outstanding, true) {
+            // Until a report is answered, only queries repeat the sync.
+            (sync.relay_bypassed_until, sync.announced_version) = (now + RELAY_BYPASS_TIME, 0);
+        }
+        let relay = find_relay(&self.context.map, node_id)
+            .filter(|&(id, _)| id == node_id || now >= sync.relay_bypassed_until);
+        let (relay_id, group_size) = relay.unwrap_or((node_id, 1));
+        sync.last_number += 1;
+        sync.timeout_at = now + SYNC_TIMEOUT;
+        sync.next_sync_at = now + SYNC_INTERVAL_PER_NODE * (self.context.map.nodes.len() / group_size) as u32;
+        let request =
+            CatalogSync { number: sync.last_number, after_version: self.catalog.cache.get_version() };
+        let operation = if !Feature::CatalogQueries.is_enabled(self.context.cluster_version) {
+            ControlRequest::ListChanges { after_version: request.after_version }.into()
+        } else if relay_id == node_id {
+            ControlRequest::SyncCatalog(request).into()
+        } else {
+            let body = Box::new(RequestBody::QueryCatalog(CatalogQuery::Sync(request)));
+            Operation::CallNode { node_id: relay_id, body }
+        };
+        self.effect_buffer.effects.push(Effect::RunOperation(operation));
+    }
+
+    /// Takes the answer to `ListChanges`.
+    pub(super) fn handle_catalog_changes(&mut self, changes: Vec<CatalogEntry>) {
+        self.catalog.sync.is_outstanding = false;
+        // The controller's version can be above that of its last entry.
+        self.catalog.sync.announced_version = if changes.is_empty() { 0 } else { u64::MAX };
+        self.catalog.has_unstored_changes |= !changes.is_empty();
+        self.catalog.cache.apply_changes(changes);
+    }
+
+    pub(super) fn finish_sync(&mut self, changes: CatalogChanges) {
+        let CatalogChanges { request, bounds, is_last_page, .. } = changes;
+        // Only a controller that a recovery has superseded can be behind a copy.
+        if bounds.version < request.after_version {
+            return;
+        }
+        let copy = &mut self.catalog;
+        copy.sync.is_outstanding &= request.number != copy.sync.last_number;
+        copy.sync.announced_version = copy.sync.announced_version.max(bounds.version);
+        copy.has_unstored_changes |= copy.cache.apply_sync(changes);
+        if is_last_page && request.number > copy.sync.completed_number {
+            (copy.sync.completed_number, copy.sync.bounds) = (request.number, bounds);
+        }
+    }
+
+    /// Leaves the queries beyond the reply budget of this round to the next.
+    fn answer_queries(&mut self) {
+        let (cache, sync) = (&self.catalog.cache, &mut self.catalog.sync);
+        while sync.has_answerable_query() && self.effect_buffer.has_worker_reply_capacity() {
+            let (_, held) = sync.queries.pop_front().expect("a query is answerable");
+            let response = cache.answer_query(&held.query, sync.bounds);
+            let entry_bytes = if let ControlResponse::Entry(entry) = &response {
+                entry.estimate_history_bytes()
+            } else {
+                0
+            };
+            let reply = Reply::Control(Box::new(response));
+            let size_bytes = entry_bytes + reply.estimate_read_bytes();
+            self.effect_buffer.send_held_response(
+                held.connection,
+                held.request_id,
+                held.received_at,
+                size_bytes,
+                Ok(reply),
+            );
+        }
+    }
+}
