@@ -85,6 +85,7 @@ fn add_report(mut total: Report, report: Report) -> Report {
     total.placement.extend(report.placement);
     total.shard_outages.extend(report.shard_outages);
     ShardOutage::retain_longest(&mut total.shard_outages);
+    total.longest_sent_outage_s = total.longest_sent_outage_s.max(report.longest_sent_outage_s);
     total.client_count += report.client_count;
     total.probed_shard_count += report.probed_shard_count;
     total.unprobed_shard_count += report.unprobed_shard_count;

@@ -47,6 +47,8 @@ pub struct Report {
     pub transfer_count: Option<u64>,
     pub longest_outage_start_s: f64,
     pub longest_outage_s: f64,
+    /// Omits the time in which clients did not send the probes.
+    pub longest_sent_outage_s: f64,
     /// The longest outages, longest first.
     pub shard_outages: Vec<ShardOutage>,
     /// At the end of the schedule.
@@ -266,8 +268,8 @@ impl Report {
         }
         print_entries("other error", totals.first_other_error.as_slice());
         println!(
-            "longest write outage of a shard: {:.3} s from {:.1} s",
-            self.longest_outage_s, self.longest_outage_start_s
+            "longest write outage of a shard: {:.3} s from {:.1} s; {:.3} s without unsent probes",
+            self.longest_outage_s, self.longest_outage_start_s, self.longest_sent_outage_s
         );
         if self.unprobed_shard_count > 0 {
             println!("warning: {} shards have no probe key", self.unprobed_shard_count);

@@ -16,6 +16,10 @@ pub enum ResultClass {
     Succeeded,
     RetryLater,
     TimedOut,
+    /// `TimedOut` or `RetryLater`, but the client has sent the shard no request.
+    Unsent {
+        is_timed_out: bool,
+    },
     /// An error that no operation of a workload should get, such as `invalid_argument`.
     OtherError,
 }
@@ -37,6 +41,8 @@ pub struct ResultCounts {
     pub retry_later: u64,
     pub timed_out: u64,
     pub other_errors: u64,
+    /// Those of `retry_later` and `timed_out` that the client has not sent.
+    pub unsent: u64,
 }
 
 /// Durations in microseconds. A percentile is rounded up by less than 1%.
@@ -146,6 +152,11 @@ impl Summary {
             }
             ResultClass::RetryLater => self.counts.retry_later += 1,
             ResultClass::TimedOut => self.counts.timed_out += 1,
+            ResultClass::Unsent { is_timed_out } => {
+                self.counts.unsent += 1;
+                self.counts.timed_out += u64::from(is_timed_out);
+                self.counts.retry_later += u64::from(!is_timed_out);
+            }
             ResultClass::OtherError => self.counts.other_errors += 1,
         }
     }
@@ -156,6 +167,7 @@ impl Summary {
         self.counts.retry_later += other.counts.retry_later;
         self.counts.timed_out += other.counts.timed_out;
         self.counts.other_errors += other.counts.other_errors;
+        self.counts.unsent += other.counts.unsent;
         self.latencies.add_histogram(&other.latencies);
     }
 
@@ -266,8 +278,11 @@ pub fn format_latency(latency_ms: Option<f64>) -> String {
 
 impl std::fmt::Display for ResultCounts {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let ResultCounts { succeeded, retry_later, timed_out, other_errors, .. } = self;
+        let ResultCounts { succeeded, retry_later, timed_out, other_errors, unsent, .. } = self;
         write!(formatter, "{succeeded} succeeded, {retry_later} retry_later, {timed_out} timed_out")?;
+        if *unsent > 0 {
+            write!(formatter, " ({unsent} unsent)")?;
+        }
         if *other_errors > 0 {
             write!(formatter, ", {other_errors} other errors")?;
         }

@@ -23,8 +23,16 @@ struct ShardProbes {
     end_s: Option<f64>,
     /// `(sent_s, acknowledged_s)`, in order of acknowledgement.
     probes: Vec<(f64, f64)>,
-    /// `(sent_s, error)` of the probes that failed.
-    failures: Vec<(f64, String)>,
+    /// In order of `sent_s`.
+    failures: Vec<FailedProbe>,
+}
+
+pub struct FailedProbe {
+    /// When the probe was submitted to its client.
+    pub sent_s: f64,
+    pub error: String,
+    /// Whether the client has not contacted the shard.
+    pub is_unsent: bool,
 }
 
 /// The time from one acknowledged probe's submission to the first acknowledgement of a newer probe.
@@ -49,6 +57,8 @@ pub struct ShardOutage {
     pub shard_id: ShardId,
     #[serde(flatten)]
     pub outage: Outage,
+    /// The part of the outage in which the client did not send the probes.
+    pub unsent_s: f64,
     /// The number of probes that were sent during the outage and failed, by error.
     pub error_counts: BTreeMap<String, usize>,
 }
@@ -72,10 +82,23 @@ impl ShardProbes {
         })
     }
 
+    fn select_failures(&self, outage: Outage) -> &[FailedProbe] {
+        let [start_index, end_index] = [outage.start_s, outage.start_s + outage.length_s.max(0.0)]
+            .map(|time_s| self.failures.partition_point(|probe| probe.sent_s < time_s));
+        &self.failures[start_index..end_index]
+    }
+
+    /// Each failed probe, and the acknowledged one before them, stands for an equal part of `outage`.
+    fn compute_unsent_s(&self, outage: Outage) -> f64 {
+        let failures = self.select_failures(outage);
+        let unsent_count = failures.iter().filter(|probe| probe.is_unsent).count();
+        outage.length_s * unsent_count as f64 / (failures.len() + 1) as f64
+    }
+
     fn count_errors(&self, outage: Outage) -> BTreeMap<String, usize> {
-        let (times_s, mut counts) = (outage.start_s..outage.start_s + outage.length_s, BTreeMap::new());
-        for (_, error) in self.failures.iter().filter(|(sent_s, _)| times_s.contains(sent_s)) {
-            *counts.entry(error.clone()).or_default() += 1;
+        let mut counts = BTreeMap::new();
+        for probe in self.select_failures(outage) {
+            *counts.entry(probe.error.clone()).or_default() += 1;
         }
         counts
     }
@@ -104,10 +127,10 @@ impl ProbeLog {
         probes.insert(index, (sent_s, acknowledged_s));
     }
 
-    pub fn record_failure(&mut self, shard_id: ShardId, sent_s: f64, error: String) {
+    pub fn record_failure(&mut self, shard_id: ShardId, probe: FailedProbe) {
         let failures = &mut self.shards.get_mut(&shard_id).expect("the shard is probed").failures;
         if failures.len() < MAX_FAILURE_COUNT_PER_SHARD {
-            failures.push((sent_s, error));
+            failures.insert(failures.partition_point(|other| other.sent_s <= probe.sent_s), probe);
         }
     }
 
@@ -126,7 +149,12 @@ impl ProbeLog {
     pub fn list_shard_outages(&self, end_s: f64) -> Vec<ShardOutage> {
         let mut longest = Vec::new();
         for (&shard_id, shard) in &self.shards {
-            let build_entry = |outage| ShardOutage { shard_id, outage, error_counts: BTreeMap::new() };
+            let build_entry = |outage| ShardOutage {
+                shard_id,
+                outage,
+                unsent_s: shard.compute_unsent_s(outage),
+                error_counts: BTreeMap::new(),
+            };
             longest.extend(shard.iter_outages(end_s).map(build_entry));
             ShardOutage::retain_longest(&mut longest);
         }
@@ -134,6 +162,14 @@ impl ProbeLog {
             entry.error_counts = self.shards[&entry.shard_id].count_errors(entry.outage);
         }
         longest
+    }
+
+    /// Returns the longest outage of any shard, each without its [`ShardOutage::unsent_s`].
+    pub fn find_longest_sent_outage_s(&self, end_s: f64) -> f64 {
+        let lengths_s = self.shards.values().flat_map(|shard| {
+            shard.iter_outages(end_s).map(|outage| outage.length_s - shard.compute_unsent_s(outage))
+        });
+        lengths_s.fold(0.0, f64::max)
     }
 
     /// Returns the time by which every shard that was probed at `time_s` had acknowledged a probe that was sent

@@ -209,7 +209,7 @@ impl ClientCore {
         if !is_full || progress.options.retry == RetryPolicy::Immediate {
             return Ok(());
         }
-        progress.attempts.record_failure(false);
+        progress.attempts.record_unsent_attempt(false);
         let scope = if self.bucket_shares.is_some() { ", or this bucket's share of it" } else { "" };
         let message =
             format!("the client reached max_outstanding_bytes={}{scope}", self.max_outstanding_bytes);
@@ -251,7 +251,7 @@ impl ClientCore {
             Wait::Catalog => "timed out reading the bucket catalog".to_owned(),
         };
         // Under congestion, the shared call was most likely waiting for the window.
-        progress.attempts.record_failure(!self.router.core_context.window.is_congested());
+        progress.attempts.record_unsent_attempt(!self.router.core_context.window.is_congested());
         self.finish_operation(key, Err(build_retry_later(message, None)));
     }
 

@@ -57,6 +57,9 @@ pub struct AttemptCounts {
     pub timed_out: u32,
     /// Rejected by a node, by the window or by `max_outstanding_bytes`, or ended without a leader.
     pub rejected: u32,
+    /// Those of `timed_out` and `rejected` that say nothing about the shard, because the client did not contact it: they
+    /// ended at the window or `max_outstanding_bytes`, or while the map or the bucket was unknown.
+    pub unsent: u32,
     /// Whether the latest failed attempt timed out.
     pub is_last_timed_out: bool,
 }
@@ -68,13 +71,25 @@ impl AttemptCounts {
 
     pub(crate) fn record_failure(&mut self, is_timeout: bool) {
         let (timed_out, rejected) = (u32::from(is_timeout), u32::from(!is_timeout));
-        self.add_counts(AttemptCounts { timed_out, rejected, is_last_timed_out: is_timeout });
+        self.add_counts(AttemptCounts { timed_out, rejected, unsent: 0, is_last_timed_out: is_timeout });
     }
 
-    pub(crate) fn add_counts(&mut self, later: AttemptCounts) {
+    pub(crate) fn record_unsent_attempt(&mut self, is_timeout: bool) {
+        self.record_failure(is_timeout);
+        self.unsent = self.unsent.saturating_add(1);
+    }
+
+    /// Whether attempts have failed, and all of them are `unsent`.
+    pub fn are_all_unsent(self) -> bool {
+        self.unsent > 0 && self.unsent == self.get_total()
+    }
+
+    /// Adds the attempts of a `later` call.
+    pub fn add_counts(&mut self, later: AttemptCounts) {
         if later.get_total() > 0 {
             self.timed_out = self.timed_out.saturating_add(later.timed_out);
             self.rejected = self.rejected.saturating_add(later.rejected);
+            self.unsent = self.unsent.saturating_add(later.unsent);
             self.is_last_timed_out = later.is_last_timed_out;
         }
     }

@@ -65,6 +65,8 @@ impl GrpcCaller {
                 let code = find_error_code(&status);
                 attempts.is_last_timed_out = code.is_none() || start.elapsed() >= server_timeout;
                 attempts.timed_out = attempts.is_last_timed_out.into();
+                attempts.rejected =
+                    (code == Some(ErrorCode::RetryLater) && !attempts.is_last_timed_out).into();
                 Error::new(code.unwrap_or(lost_code), status.message())
             });
             _ = completions.send(Completion { tag, result, attempts, completed_at: Instant::now() });

@@ -5,10 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rustix::time::ClockId;
-use zonemeta_client::Options;
 use zonemeta_protocol::{Condition, ErrorCode, ListObjects, Operation, Output, Page};
 
-use super::session::{Finished, Session};
+use super::session::{CallPolicy, Finished, Session};
 use super::{WorkerState, WriteBuilder};
 use crate::arguments::RunPlan;
 use crate::dataset::{GroupDataset, MISSING_SUFFIX, generate_content, get_list_prefix};
@@ -26,7 +25,7 @@ const PUBLISH_INTERVAL: Duration = Duration::from_millis(20);
 pub struct LoadContext<'a> {
     pub plan: &'a RunPlan,
     pub datasets: &'a [GroupDataset],
-    pub options: Options,
+    pub call_policy: CallPolicy,
     /// Time 0 of the schedule.
     pub origin: Instant,
     pub measurements: &'a Mutex<Measurements>,
@@ -77,7 +76,7 @@ pub async fn execute_schedule(worker: &mut WorkerState, context: &LoadContext<'_
     let mut schedule = Schedule::new(&context.plan.workload, context.datasets, context.plan.node_count);
     let mut load = LoadWorker {
         context,
-        session: Session::new(worker, context.options),
+        session: Session::new(worker, context.call_policy),
         writes: WriteBuilder::new(),
         samples: Vec::new(),
         published_at: context.origin,
@@ -226,6 +225,9 @@ impl LoadWorker<'_> {
         let Err(error) = &finished.result else { return ResultClass::Succeeded };
         match error.code {
             ErrorCode::NoSuchKey | ErrorCode::PreconditionFailed => ResultClass::Succeeded,
+            ErrorCode::RetryLater if finished.attempts.are_all_unsent() => {
+                ResultClass::Unsent { is_timed_out: finished.attempts.is_last_timed_out }
+            }
             ErrorCode::RetryLater if !finished.attempts.is_last_timed_out => ResultClass::RetryLater,
             ErrorCode::RetryLater | ErrorCode::OutcomeUnknown => ResultClass::TimedOut,
             _ => {

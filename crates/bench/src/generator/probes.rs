@@ -13,7 +13,7 @@ use super::{WorkerState, WriteBuilder};
 use crate::dataset::{derive_random, derive_seed, generate_content};
 use crate::probe_keys::ProbeKey;
 use crate::workload::{MetadataFormat, RecordShape};
-use crate::writability::ProbeLog;
+use crate::writability::{FailedProbe, ProbeLog};
 
 const PROBE_SHAPE: RecordShape =
     RecordShape { location_count: [1, 1], metadata_bytes: [0, 0], metadata_format: MetadataFormat::Base64 };
@@ -29,7 +29,7 @@ pub async fn send_probes(
     context: &LoadContext<'_>,
 ) -> Result<ProbeLog> {
     let client_count = worker.clients.len();
-    let mut session = Session::new(worker, context.options);
+    let mut session = Session::new(worker, context.call_policy);
     let mut writes = WriteBuilder::new();
     let mut random = derive_random(derive_seed(context.plan.workload.seed, "probes"), 0);
     let mut log = ProbeLog::default();
@@ -73,6 +73,9 @@ fn record_probe(log: &mut ProbeLog, origin: Instant, finished: Finished<ShardId>
         [finished.invoked_at, finished.completed_at].map(|instant| (instant - origin).as_secs_f64());
     match finished.result {
         Ok(_) => log.record_acknowledgement(finished.context, sent_s, completed_s),
-        Err(error) => log.record_failure(finished.context, sent_s, error.to_string()),
+        Err(error) => {
+            let is_unsent = finished.attempts.are_all_unsent();
+            log.record_failure(finished.context, FailedProbe { sent_s, error: error.to_string(), is_unsent })
+        }
     }
 }

@@ -10,6 +10,7 @@ use zonemeta_client::{AttemptCounts, Completion, Options, RetryPolicy};
 use zonemeta_protocol::{Error, ErrorCode, MonotonicTime, Operation, Output};
 
 use super::{GrpcCaller, WorkerState};
+use crate::workload::{Clients, Retry};
 
 /// For the phases before and after the schedule, in which every operation must get a definitive answer.
 pub const UNTIMED_OPTIONS: Options = Options {
@@ -21,9 +22,45 @@ pub const UNTIMED_OPTIONS: Options = Options {
 /// How long after its timeout an operation counts as never completed.
 const COMPLETION_GRACE: Duration = Duration::from_secs(30);
 
+/// The options of each call, and how often the generator itself repeats one.
+#[derive(Clone, Copy)]
+pub struct CallPolicy {
+    options: Options,
+    /// Per operation, including the first call.
+    max_call_count: u32,
+}
+
+impl CallPolicy {
+    pub fn new(clients: &Clients) -> CallPolicy {
+        let attempt_timeout = Duration::from_millis(clients.timeout_ms.into());
+        let max_attempts = clients.max_attempts;
+        let retry = match clients.retry {
+            Retry::Backoff => RetryPolicy::Backoff,
+            Retry::Immediate => RetryPolicy::Immediate,
+            Retry::Application => {
+                return CallPolicy {
+                    options: Options::with_timeout(attempt_timeout),
+                    max_call_count: max_attempts,
+                };
+            }
+        };
+        // The attempts of each request end an operation long before this does.
+        let timeout = Duration::from_secs(60) + (attempt_timeout + Duration::from_secs(1)) * max_attempts;
+        CallPolicy { options: Options { timeout, attempt_timeout, max_attempts, retry }, max_call_count: 1 }
+    }
+}
+
 struct Pending<T> {
     operation: Operation,
+    client_index: usize,
+    first_invoked_at: Instant,
+    /// Of the current call.
     invoked_at: Instant,
+    call_count: u32,
+    /// Of the earlier calls.
+    attempts: AttemptCounts,
+    /// An earlier call's `outcome_unknown`, which a later `retry_later` does not resolve.
+    unknown_outcome: Option<Box<Error>>,
     context: T,
 }
 
@@ -40,7 +77,7 @@ pub struct Finished<T> {
 /// The operations of one phase on one worker. Each carries a context of type `T`.
 pub struct Session<'a, T> {
     pub worker: &'a mut WorkerState,
-    options: Options,
+    policy: CallPolicy,
     pending: SlotMap<DefaultKey, Pending<T>>,
     /// Holds at most one completion per entry of `pending`.
     receiver: UnboundedReceiver<Completion>,
@@ -48,9 +85,9 @@ pub struct Session<'a, T> {
 }
 
 impl<'a, T> Session<'a, T> {
-    pub fn new(worker: &'a mut WorkerState, options: Options) -> Session<'a, T> {
+    pub fn new(worker: &'a mut WorkerState, policy: CallPolicy) -> Session<'a, T> {
         let (sender, receiver) = unbounded_channel();
-        Session { worker, options, pending: SlotMap::new(), receiver, sender }
+        Session { worker, policy, pending: SlotMap::new(), receiver, sender }
     }
 
     pub fn count_pending(&self) -> usize {
@@ -59,25 +96,51 @@ impl<'a, T> Session<'a, T> {
 
     /// `client_index` indexes the worker's clients.
     pub fn submit_operation(&mut self, client_index: usize, operation: Operation, context: T) {
-        let pending = Pending { operation: operation.clone(), invoked_at: Instant::now(), context };
+        let now = Instant::now();
+        self.start_call(Pending {
+            operation,
+            client_index,
+            first_invoked_at: now,
+            invoked_at: now,
+            call_count: 1,
+            attempts: AttemptCounts::default(),
+            unknown_outcome: None,
+            context,
+        });
+    }
+
+    fn start_call(&mut self, pending: Pending<T>) {
+        let (operation, client_index, options) =
+            (pending.operation.clone(), pending.client_index, self.policy.options);
         let tag = self.pending.insert(pending).data().as_ffi();
         match self.worker.grpc_callers.get(client_index) {
-            Some(caller) if self.options != UNTIMED_OPTIONS && GrpcCaller::supports_operation(&operation) => {
-                caller.submit_operation(operation, self.options.get_request_timeout(), tag, &self.sender)
+            Some(caller) if options != UNTIMED_OPTIONS && GrpcCaller::supports_operation(&operation) => {
+                caller.submit_operation(operation, options.get_request_timeout(), tag, &self.sender)
             }
-            _ => self.worker.clients[client_index].submit(operation, self.options, tag, &self.sender),
+            _ => self.worker.clients[client_index].submit(operation, options, tag, &self.sender),
         }
     }
 
     /// Returns an operation that has already completed, if there is one.
     pub fn poll_finished(&mut self) -> Result<Option<Finished<T>>> {
-        self.receiver.try_recv().ok().map(|completion| self.record_completion(completion)).transpose()
+        while let Ok(completion) = self.receiver.try_recv() {
+            if let Some(finished) = self.handle_completion(completion)? {
+                return Ok(Some(finished));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the next operation that completes, or `None` at `deadline`.
     pub async fn receive_until(&mut self, deadline: Instant) -> Result<Option<Finished<T>>> {
-        let completion = tokio::time::timeout_at(deadline.into(), self.receiver.recv()).await;
-        completion.ok().flatten().map(|completion| self.record_completion(completion)).transpose()
+        while let Ok(Some(completion)) = tokio::time::timeout_at(deadline.into(), self.receiver.recv()).await
+        {
+            let finished = self.handle_completion(completion)?;
+            if finished.is_some() || Instant::now() >= deadline {
+                return Ok(finished);
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the next operation that completes, or `None` if none is pending.
@@ -88,7 +151,7 @@ impl<'a, T> Session<'a, T> {
         if let Some(finished) = self.poll_finished()? {
             return Ok(Some(finished));
         }
-        let limit = self.options.timeout + COMPLETION_GRACE;
+        let limit = self.policy.options.timeout * self.policy.max_call_count + COMPLETION_GRACE;
         if let Some(finished) = self.receive_until(Instant::now() + limit).await? {
             return Ok(Some(finished));
         }
@@ -105,16 +168,36 @@ impl<'a, T> Session<'a, T> {
         MonotonicTime::default() + (instant - self.worker.history_origin)
     }
 
-    fn record_completion(&mut self, completion: Completion) -> Result<Finished<T>> {
-        let Completion { tag, result, attempts, completed_at } = completion;
-        let Pending { operation, invoked_at, context } =
-            self.pending.remove(KeyData::from_ffi(tag).into()).expect("an operation completes once");
-        let (start, end) = (self.convert_time(invoked_at), self.convert_time(completed_at));
-        if let Some(event) = Event::from_operation(&operation, &result, start, end) {
+    /// Records the call in the history. Returns its operation, unless another call repeats that.
+    fn handle_completion(&mut self, completion: Completion) -> Result<Option<Finished<T>>> {
+        let Completion { tag, mut result, attempts, completed_at } = completion;
+        let mut pending = self.pending.remove(KeyData::from_ffi(tag).into()).expect("a call completes once");
+        let (start, end) = (self.convert_time(pending.invoked_at), self.convert_time(completed_at));
+        if let Some(event) = Event::from_operation(&pending.operation, &result, start, end) {
             self.worker.history.append_event(&event)?;
         }
+        pending.attempts.add_counts(attempts);
+        if let Err(error @ Error { code: ErrorCode::RetryLater | ErrorCode::OutcomeUnknown, .. }) =
+            &mut result
+        {
+            if error.code == ErrorCode::OutcomeUnknown {
+                pending.unknown_outcome = Some(Box::new(error.clone()));
+            }
+            if pending.call_count < self.policy.max_call_count {
+                self.start_call(Pending {
+                    invoked_at: Instant::now(),
+                    call_count: pending.call_count + 1,
+                    ..pending
+                });
+                return Ok(None);
+            }
+            if let Some(unknown_outcome) = pending.unknown_outcome {
+                *error = *unknown_outcome;
+            }
+        }
+        let Pending { operation, first_invoked_at: invoked_at, attempts, context, .. } = pending;
         self.worker.audit.track_unknown_write(&operation, &result);
-        Ok(Finished { operation, result, attempts, invoked_at, completed_at, context })
+        Ok(Some(Finished { operation, result, attempts, invoked_at, completed_at, context }))
     }
 }
 
@@ -126,7 +209,7 @@ pub async fn execute_operations(
     max_pending_count: usize,
     mut operations: impl Iterator<Item = Operation>,
 ) -> Result<u64> {
-    let mut session = Session::new(worker, UNTIMED_OPTIONS);
+    let mut session = Session::new(worker, CallPolicy { options: UNTIMED_OPTIONS, max_call_count: 1 });
     let mut outcome = Ok(0);
     loop {
         if outcome.is_ok() {

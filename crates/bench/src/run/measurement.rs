@@ -4,7 +4,6 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use zonemeta_client::{Options, RetryPolicy};
 use zonemeta_protocol::ClusterStatus;
 use zonemeta_testbed::{DiskStatistics, Fault, FaultEvent, NodeStatistics};
 
@@ -14,11 +13,12 @@ use super::placement::PlacementObserver;
 use super::resizing::execute_resizes;
 use crate::generator::load::{LoadContext, LoadSummary, Measurements, execute_schedule};
 use crate::generator::probes::{ProbeTargets, send_probes};
+use crate::generator::session::CallPolicy;
 use crate::generator::{WorkerState, join_thread, run_parallel_phase};
 use crate::measurements::ScheduleMeasurements;
 use crate::report::{AttemptReport, FaultReport, Report};
 use crate::statistics::{DurationHistogram, Statistics};
-use crate::workload::{Clients, Retry, Workload};
+use crate::workload::Workload;
 use crate::writability::ProbeLog;
 
 /// Lets every thread start before time 0.
@@ -41,7 +41,7 @@ impl Run<'_> {
         let context = LoadContext {
             plan: self.plan,
             datasets: &self.datasets,
-            options: build_options(&workload.clients),
+            call_policy: CallPolicy::new(&workload.clients),
             origin: compute_origin(report.start_at_unix_s)?,
             measurements: &measurements,
         };
@@ -88,6 +88,7 @@ impl Run<'_> {
                 build_fault_reports(&workload.faults, &testbed.get_fault_events(), origin, &probe_log);
         }
         report.shard_outages = probe_log.list_shard_outages(workload.duration_s);
+        report.longest_sent_outage_s = probe_log.find_longest_sent_outage_s(workload.duration_s);
         report.placement = placement;
         report.resizes = resizes.context("a resize failed")?;
         report.probed_shard_count = self.probe_keys.current.len();
@@ -115,20 +116,6 @@ fn compute_origin(start_at_unix_s: Option<u64>) -> Result<Instant> {
     );
     eprintln!("the schedule starts in {delay:.1?}");
     Ok(Instant::now() + delay)
-}
-
-fn build_options(clients: &Clients) -> Options {
-    let attempt_timeout = Duration::from_millis(clients.timeout_ms.into());
-    Options {
-        // The attempts of each request end an operation long before this does.
-        timeout: Duration::from_secs(60) + (attempt_timeout + Duration::from_secs(1)) * clients.max_attempts,
-        attempt_timeout,
-        max_attempts: clients.max_attempts,
-        retry: match clients.retry {
-            Retry::Backoff => RetryPolicy::Backoff,
-            Retry::Immediate => RetryPolicy::Immediate,
-        },
-    }
 }
 
 /// A delay counts from the moment at which the testbed began a step, and only probes that were sent after the

@@ -48,6 +48,8 @@ pub struct Clients {
 pub enum Retry {
     Backoff,
     Immediate,
+    /// The generator repeats each failed call at once, and the client library has its default options.
+    Application,
 }
 
 #[derive(Clone, Debug, Deserialize)]

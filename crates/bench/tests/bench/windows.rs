@@ -2,7 +2,7 @@ use zonemeta_bench::report::FaultReport;
 use zonemeta_bench::statistics::{ResultClass, Sample, Statistics};
 use zonemeta_bench::target::evaluate_target;
 use zonemeta_bench::workload::OperationKind;
-use zonemeta_bench::writability::{Outage, ProbeLog};
+use zonemeta_bench::writability::{FailedProbe, Outage, ProbeLog};
 use zonemeta_protocol::ShardId;
 
 /// Below 256 µs, percentiles are exact.
@@ -66,7 +66,7 @@ fn count_failures_as_infinitely_slow() {
     let row = serde_json::to_value(&statistics.build_rows(&["photos"])[0]).unwrap();
     let expected = serde_json::json!({
         "second": 0, "group": "photos", "operation": "create", "offered": 100, "succeeded": 98,
-        "retry_later": 1, "timed_out": 1, "other_errors": 0, "p50_ms": 0.1, "p99_ms": null,
+        "retry_later": 1, "timed_out": 1, "other_errors": 0, "unsent": 0, "p50_ms": 0.1, "p99_ms": null,
     });
     assert_eq!(row, expected);
 }
@@ -137,9 +137,24 @@ fn attribute_an_outage_to_its_shard_and_errors() {
     log.record_acknowledgement(SHARD_IDS[0], 2.0, 2.5);
     log.record_acknowledgement(SHARD_IDS[1], 1.0, 1.5);
     for (sent_s, error) in [(0.5, "earlier"), (2.0, "timeout"), (3.0, "timeout")] {
-        log.record_failure(SHARD_IDS[1], sent_s, error.to_owned());
+        log.record_failure(SHARD_IDS[1], FailedProbe { sent_s, error: error.to_owned(), is_unsent: false });
     }
     let longest = log.list_shard_outages(4.0).remove(0);
     assert_eq!((longest.shard_id, longest.outage), (SHARD_IDS[1], Outage { start_s: 1.0, length_s: 3.0 }));
     assert_eq!(longest.error_counts, [("timeout".to_owned(), 2)].into());
+}
+
+#[test]
+fn separate_unsent_probes_from_an_unwritable_shard() {
+    let mut log = ProbeLog::default();
+    log.set_probed_shards(SHARD_IDS.into_iter(), 0.0);
+    for (shard_id, failure_count, is_unsent) in [(SHARD_IDS[0], 4, true), (SHARD_IDS[1], 2, false)] {
+        for sent_s in (1..=failure_count).rev().map(f64::from) {
+            log.record_failure(shard_id, FailedProbe { sent_s, error: String::new(), is_unsent });
+        }
+    }
+    log.record_acknowledgement(SHARD_IDS[1], 3.0, 3.0);
+    let longest = log.list_shard_outages(5.0).remove(0);
+    assert_eq!((longest.shard_id, longest.outage.length_s, longest.unsent_s), (SHARD_IDS[0], 5.0, 4.0));
+    assert_eq!(log.find_longest_sent_outage_s(5.0), 3.0);
 }

@@ -140,7 +140,7 @@ impl Router {
         let waiter_count = self.window_waiters.count_predecessors(self.calls[key].request.get_bucket_id());
         let retry_after = self.core_context.window.estimate_wait(waiter_count + 1);
         let retry_after_ms = retry_after.clamp(TARGET_DELAY, MAX_PREDICTED_WAIT).as_millis() as u32;
-        self.calls[key].attempts.record_failure(false);
+        self.calls[key].attempts.record_unsent_attempt(false);
         self.finish_call(key, Err(Failure::Error(build_retry_later(message, Some(retry_after_ms)))));
     }
 }

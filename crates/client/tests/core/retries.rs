@@ -32,7 +32,7 @@ fn back_off_exponentially_until_max_attempts() {
         }
         assert_eq!(
             harness.results[0].1,
-            AttemptCounts { timed_out: 0, rejected: 8, is_last_timed_out: false }
+            AttemptCounts { timed_out: 0, rejected: 8, unsent: 0, is_last_timed_out: false }
         );
         assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
     }
@@ -60,7 +60,10 @@ fn retry_immediately_despite_hint() {
     harness.answer_next(1, Err(Rejection::Overloaded { retry_after_ms: 700 }));
     let third = harness.take_request(1);
     harness.advance_time(250);
-    assert_eq!(harness.results[0].1, AttemptCounts { timed_out: 1, rejected: 2, is_last_timed_out: true });
+    assert_eq!(
+        harness.results[0].1,
+        AttemptCounts { timed_out: 1, rejected: 2, unsent: 0, is_last_timed_out: true }
+    );
     assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
     harness.answer(&third, Ok(Reply::Record(None)));
     harness.assert_idle();
