@@ -7,6 +7,7 @@ import random
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -51,6 +52,15 @@ def run_cluster(directory):
             yield Cluster(json.loads((directory / "cluster.json").read_text())["nodes"])
         finally:
             process.terminate()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def runtime_directory():
+    """Holds the boot markers of all nodes, which would otherwise stay in memory until a reboot."""
+    directory = tempfile.TemporaryDirectory(prefix="zonemeta-test-", dir="/dev/shm")
+    with directory as path, pytest.MonkeyPatch.context() as patch:
+        patch.setenv("RUNTIME_DIRECTORY", path)
+        yield
 
 
 @pytest.fixture(scope="session")

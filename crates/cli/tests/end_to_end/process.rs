@@ -3,7 +3,10 @@
 use std::ffi::OsStr;
 use std::fs;
 use std::net::TcpListener;
-use std::process::{Child, Command, ExitStatus};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
@@ -28,10 +31,19 @@ pub fn wait_until<T>(mut check: impl FnMut() -> Result<T, String>) -> T {
     }
 }
 
+/// The parent of the nodes' runtime directories, and the shell that removes it when this process exits.
+pub static RUNTIME_DIRECTORY: LazyLock<(PathBuf, Child)> = LazyLock::new(|| {
+    let path = tempfile::TempDir::with_prefix_in("zonemeta-test-", "/dev/shm").unwrap().keep();
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"read -r _; rm -rf "$0""#]).arg(&path).stdin(Stdio::piped()).process_group(0);
+    (path, command.spawn().unwrap())
+});
+
 /// Returns a command that does not inherit the developer's client settings.
 pub fn build_command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(program);
     command
+        .env("RUNTIME_DIRECTORY", &RUNTIME_DIRECTORY.0)
         .env_remove("ZONEMETA_ENDPOINT")
         .env_remove("ZONEMETA_CREDENTIALS")
         .env_remove("ZONEMETA_INVENTORY")

@@ -449,7 +449,9 @@ fn recover_shards_in_migrated_cluster_while_controller_waits_for_lost_voter() {
     drop(process);
     let config_paths = cluster.nodes.iter().map(|node| Path::new(node.command.last().unwrap()));
     for config_path in config_paths.chain([path.as_path()]) {
-        fs::remove_dir_all(NodeConfig::load(config_path).unwrap().get_runtime_directory()).unwrap();
+        let default_path = NodeConfig::load(config_path).unwrap().get_runtime_directory();
+        fs::remove_dir_all(crate::process::RUNTIME_DIRECTORY.0.join(default_path.file_name().unwrap()))
+            .unwrap();
     }
     cluster.restart_node(0);
     let is_controller_moved = get_array(&status["controller"]["voters"]).contains(&json!(4));

@@ -63,6 +63,7 @@ pub struct TestCluster {
     pub directory: TempDir,
     pub configs: Vec<NodeConfig>,
     pub processes: Vec<Option<Child>>,
+    runtime_directory: TempDir,
 }
 
 impl TestCluster {
@@ -76,7 +77,8 @@ impl TestCluster {
             NodeConfig { worker_count: Some(worker_count), shards_per_node: Some(2), tls, ..config }
         };
         let configs = generated.node_configs.iter().zip(1..).map(load_config).collect();
-        TestCluster { directory, configs, processes: vec![None, None, None] }
+        let runtime_directory = TempDir::with_prefix_in("zonemeta-test-", "/dev/shm").unwrap();
+        TestCluster { directory, configs, processes: vec![None, None, None], runtime_directory }
     }
 
     /// Returns once every node is ready and [`BUCKET`] exists.
@@ -106,6 +108,7 @@ impl TestCluster {
         let process = Command::new(std::env::current_exe().unwrap())
             .args(["run_node_process", "--exact", "--ignored", "--nocapture"])
             .env(CONFIG_VARIABLE, config_path)
+            .env("RUNTIME_DIRECTORY", self.runtime_directory.path())
             .stdout(Stdio::null())
             .stderr(log)
             .spawn();
