@@ -112,6 +112,12 @@ impl RollbackCheck {
         }
     }
 
+    /// The members on `node_id` count as silent again: the discarded answer may have had the latest membership.
+    pub fn discard_answer(&mut self, node_id: NodeId) {
+        self.states.retain(|id, _| id.get_node_id() != node_id);
+        self.responders.retain(|id| id.get_node_id() != node_id);
+    }
+
     fn iter_configurations(&self) -> impl Iterator<Item = &Configuration> {
         self.states.values().filter_map(|state| state.configuration.as_ref())
     }
@@ -349,6 +355,27 @@ mod tests {
             membership.apply_change(change);
             assert!(!has_accounted(&membership, [Some(10); 3]), "change={change:?}");
         }
+    }
+
+    /// Node 1 and the silent standbys on nodes 4 and 5 are a quorum, which can have changed the voters.
+    #[test]
+    fn accept_no_delegated_state_for_discarded_answer_beside_silent_standbys() {
+        let (mut membership, disk_id) = (Membership::default(), DiskId(1));
+        let [source, other, local] =
+            [1, 2, 3].map(|id| membership.add_member(NodeId(id), disk_id, Role::Voter));
+        let nodes = [4, 5].map(|id| (NodeId(id), disk_id));
+        membership.apply_change(MembershipChange::AddStandbys { absent: local, nodes });
+        membership.apply_change(MembershipChange::SetStandbyPhase(StandbyPhase::Voting));
+        let unsplit_range = PositionRange::default();
+        let configuration = Some(Configuration { commit_index: 1, generation: 1, membership, unsplit_range });
+        let (state, mut check) =
+            (VoterState { configuration, ..VoterState::default() }, RollbackCheck::default());
+        check.states.extend([source, other].map(|id| (id, state.clone())));
+        check.responders.extend([source, other]);
+        check.discard_answer(NodeId(1));
+        check.states.insert(source, state);
+        let awaited = check.list_awaited_voters(local, &SuspensionView::default(), |_| false).unwrap();
+        assert!(awaited.iter().any(|member| member.id == source));
     }
 
     #[test]

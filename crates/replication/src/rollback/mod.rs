@@ -292,7 +292,7 @@ impl RollbackChecks {
     /// Reopens the replica's rollback check, without the answer of `node_id`.
     pub(crate) fn discard_answer(&mut self, key: ReplicaKey, node_id: NodeId) {
         if let Some(mut check) = self.completed_checks.remove(&key) {
-            check.states.retain(|id, _| id.get_node_id() != node_id);
+            check.discard_answer(node_id);
             self.bounds.remove(&key);
             self.pending_checks.insert(key, check);
         }
