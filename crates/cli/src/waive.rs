@@ -5,6 +5,7 @@ use futures_util::future;
 use zonemeta_client::recovery::send_waiver;
 use zonemeta_protocol::{NodeId, Output};
 
+use crate::output::print_notice;
 use crate::recover::call_node;
 use crate::session::Session;
 use crate::status::{format_node_ids, iter_groups};
@@ -32,6 +33,9 @@ pub async fn waive_nodes(session: &Session, arguments: &WaiveArguments) -> Resul
         let live_nodes = status.nodes.iter().filter(|node| node.is_live);
         future::try_join_all(live_nodes.map(|node| send_waiver(&call_node, node.id, node_id))).await?;
     }
+    print_notice(
+        "If a live node has run on another host, remove its runtime_dir there before it ever starts there again.",
+    );
     session.print_result(
         Output::Done,
         &format!("no live node waits for node {} to rule out a lost write", format_node_ids(&waived_ids)),

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use zonemeta_protocol::limits::{MAX_REQUEST_ID_SKEW_MS, validate_bucket_name, validate_range};
-use zonemeta_protocol::{CatalogEntry, Error, RequestFences, Uuid, get_uuid_time_ms};
+use zonemeta_protocol::{CatalogEntry, Error, ErrorCode, RequestFences, Uuid, get_uuid_time_ms};
 use zonemeta_replication::MedianClock;
 
 use crate::machine::ControlMachine;
@@ -34,6 +34,9 @@ impl ControlMachine {
             0,
             MAX_REQUEST_ID_SKEW_MS,
         )?;
+        if !median_clock.has_reached_id(uuid) {
+            return Err(Error::new(ErrorCode::RetryLater, "request_id is ahead of the cluster's clock"));
+        }
         let entry = self.catalog.get_entry(name);
         if entry.version == entry_version && entry.current.is_none() {
             self.update_fences(name, |fences| fences.insert_uuid(uuid));

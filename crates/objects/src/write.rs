@@ -5,7 +5,7 @@ use zonemeta_protocol::{
     BucketState, DiskFullness, Mutation, Position, Rejection, Reply, Timestamp, Uuid, WriteFailure,
     WriteOutcome, check_write_version, get_uuid_time_ms,
 };
-use zonemeta_replication::MachineContext;
+use zonemeta_replication::{MachineContext, MedianClock};
 use zonemeta_storage::StorageResult;
 
 use crate::digest::RequestDigest;
@@ -75,11 +75,23 @@ impl ObjectMachine {
             }
             None => rows.outcome,
         };
+        let is_early_lookup = request.get_write().is_none() && !context.median_clock.has_reached_id(uuid);
         if let Some(recorded) = recorded {
+            if is_early_lookup
+                && matches!(
+                    recorded.value.outcome,
+                    WriteOutcome::PreconditionFailed | WriteOutcome::Failed(_)
+                )
+            {
+                return Ok(Sequenced::from_applied(Err(MedianClock::FUTURE_ID_REJECTION)));
+            }
             return Ok(answer_duplicate(uuid, request.get_write().map(KeyWrite::compute_digest), recorded));
         }
         if let Some(rejection) = self.find_rejection(context, request) {
             return Ok(rejection);
+        }
+        if is_early_lookup {
+            return Ok(Sequenced::from_applied(Err(MedianClock::FUTURE_ID_REJECTION)));
         }
         self.clock.time.wall.used_times.insert_time(get_uuid_time_ms(uuid));
         let outcome = match request.get_write() {

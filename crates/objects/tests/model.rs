@@ -265,6 +265,9 @@ impl Simulation {
                 self.check_outcome(write_index, outcome)
             }
             (Expectation::Outcome { .. }, Err(Rejection::BucketFenced)) => "bucket_fenced",
+            (Expectation::Outcome { .. }, Err(zonemeta_replication::MedianClock::FUTURE_ID_REJECTION)) => {
+                return;
+            }
             (Expectation::BucketState, Ok(Reply::BucketState { attempt, state, is_empty, .. })) => {
                 if state == BucketState::Fenced && (attempt, state) == self.bucket_status {
                     self.is_fence_confirmed = true;

@@ -49,9 +49,6 @@ pub struct ReplicaInspection {
     /// For a replica of the controller: the version of its applied catalog.
     #[serde(default, with = "codec::tagged_only")]
     pub catalog_version: u64,
-    /// The entries at the end of the log that a recovery does not apply.
-    #[serde(default, with = "codec::tagged_only")]
-    pub failed_proposal_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +78,9 @@ pub struct RecoveryOrder {
     /// The order is refused unless the replica still has this ID and this last entry.
     pub replica_id: u64,
     pub last_entry: (u64, u64),
+    /// The last entry to apply, between the replica's commit index and `last_entry`. The lost quorum may have reported
+    /// the writes of an entry without a known commit either as committed or as not committed.
+    pub last_index: u64,
     /// That of the node's latest [`crate::RecoveryFence`] for the shard and for each recovered child.
     pub epoch: RecoveryEpoch,
     /// One for each other zone.

@@ -50,6 +50,19 @@ pub struct MedianClock {
     pub latest_ms: u64,
 }
 
+impl MedianClock {
+    /// The answer to a lookup of an ID for which [`MedianClock::has_reached_id`] is false.
+    pub const FUTURE_ID_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 200 };
+    /// Covers the delay of the peers' clock samples. It is shorter than any recovery, which follows a start or a timeout.
+    const MAX_FENCED_LEAD_MS: u64 = 100;
+
+    /// Whether every later recovery expires `uuid`. Until then, `not_committed` would not be final, because a recovery
+    /// can lose the ID's outcome.
+    pub fn has_reached_id(self, uuid: zonemeta_protocol::Uuid) -> bool {
+        zonemeta_protocol::get_uuid_time_ms(uuid).saturating_sub(self.earliest_ms) <= Self::MAX_FENCED_LEAD_MS
+    }
+}
+
 /// What a state machine asks of its node.
 #[derive(Default)]
 pub struct MachineEffects {

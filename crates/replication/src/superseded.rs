@@ -48,6 +48,7 @@ type BatchVisitor<'a> = dyn FnMut(&[u8]) -> StorageResult<()> + 'a;
 /// The rows and the log of a stopped replica or standby, for another thread.
 pub struct SupersededData {
     key: ReplicaKey,
+    pub(crate) name_suffix: &'static str,
     snapshot: Arc<dyn RowReader>,
     row_spans: Vec<KeySpan>,
     archive_spans: Vec<KeySpan>,
@@ -69,6 +70,7 @@ impl SupersededData {
             .map(|spans| subtract_spans(spans, context.engine.list_damaged_spans()));
         SupersededData {
             key,
+            name_suffix: "",
             snapshot: context.engine.clone().create_snapshot(),
             row_spans,
             archive_spans,
@@ -77,7 +79,7 @@ impl SupersededData {
     }
 
     pub fn format_name(&self) -> String {
-        format!("shard-{}-replica-{:x}", self.key.0, self.key.1.0)
+        format!("shard-{}-replica-{:x}{}", self.key.0, self.key.1.0, self.name_suffix)
     }
 
     /// Visits encoded write batches: the rows, and then the changes of each entry. Blocks.

@@ -45,6 +45,9 @@ pub struct RecoverArguments {
     /// Recover, although acknowledged writes may be lost. Every node of two zones must answer or be destroyed
     #[arg(long, group = "mode")]
     accept_data_loss: bool,
+    /// Also apply the log entries whose commit no survivor has seen. They may be acknowledged writes, or writes that were reported as not_committed
+    #[arg(long, conflicts_with = "announce_node")]
+    include_unconfirmed: bool,
     /// A node that will never run again with its disk or its memory. Its ID is retired for good. Repeatable
     #[arg(long, value_name = "NODE_ID", value_delimiter = ',', conflicts_with = "announce_node")]
     destroyed_node: Vec<u16>,
@@ -219,6 +222,11 @@ async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Re
             })?;
             let result = planner.store_fence(&fence, decisions, &shard_ids).await.map_err(anyhow::Error::msg);
             decisions = result.context("shards may stay stopped until this command is repeated")?;
+        }
+    }
+    for (_, decision) in decisions.iter_mut().filter(|_| arguments.include_unconfirmed) {
+        if let Ok(RecoveryDecision::Recover(plan)) = decision {
+            plan.order.last_index = plan.order.last_entry.1;
         }
     }
     let recovered_shards = if shard_ids.is_empty() { planner.list_recovered_shards() } else { Vec::new() };

@@ -26,7 +26,7 @@ pub struct Plan {
     pub start: Position,
     survivor: NodeId,
     last_log_index: u64,
-    /// The entries up to `last_log_index` whose commit the survivor has not seen.
+    /// The survivor's entries after `last_log_index`.
     unconfirmed_entry_count: u64,
     /// The ranges whose records may name collected bytes.
     unverified_ranges: Vec<String>,
@@ -80,8 +80,8 @@ impl Plan {
         Plan {
             survivor,
             start: start.clone(),
-            last_log_index: plan.last_index,
-            unconfirmed_entry_count: plan.last_index.saturating_sub(plan.commit_index),
+            last_log_index: order.last_index,
+            unconfirmed_entry_count: order.last_entry.1.saturating_sub(order.last_index),
             unverified_ranges: plan.ranges.iter().map(format_range).collect(),
             is_empty,
             range: plan.find_empty_range().map(format_range),
@@ -97,7 +97,13 @@ impl Plan {
                 "without any of its objects, because no node has them, with voters on nodes {voters}"
             );
         }
-        format!("from node {survivor} at log index {index}, with voters on nodes {voters}")
+        let source = format!("from node {survivor} at log index {index}, with voters on nodes {voters}");
+        match self.unconfirmed_entry_count {
+            0 => source,
+            count => {
+                format!("{source}, and without {count} unconfirmed entries, which node {survivor} keeps")
+            }
+        }
     }
 }
 

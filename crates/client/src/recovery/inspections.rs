@@ -60,6 +60,14 @@ impl NodeInspections {
         self.iter_complete_replicas().max_by_key(|(_, replica)| replica.last_entry)
     }
 
+    /// Returns the last entry of `survivor` that is known to be committed. A log that ends in the same term is a prefix of its.
+    pub fn find_commit_index(&self, survivor: &ReplicaInspection) -> u64 {
+        let prefixes = self
+            .iter_complete_replicas()
+            .filter(|(_, replica)| replica.last_entry.0 == survivor.last_entry.0);
+        prefixes.map(|(_, replica)| replica.commit_index).fold(survivor.commit_index, u64::max)
+    }
+
     /// Returns one node of each zone but the survivor's: the shard's own if it is reachable, else any that is
     /// reachable, else the shard's own again, to be replaced like any node that is down.
     pub fn choose_other_voters(

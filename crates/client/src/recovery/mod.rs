@@ -34,9 +34,6 @@ pub struct RecoveryPlan {
     pub start: Position,
     /// Those of the shard and of its recovered children.
     pub ranges: Vec<PositionRange>,
-    /// The last entry that is applied, and the last that is known to be committed.
-    pub last_index: u64,
-    pub commit_index: u64,
     pub order: RecoveryOrder,
     /// Set if `survivor` has only old rows of this shard. `order` then has no replica and no entry.
     old_rows_descriptor: Option<ShardDescriptor>,
@@ -289,12 +286,11 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             ));
         }
         let mut plan = self.build_plan(&inspections, survivor, mapped)?;
-        (plan.last_index, plan.commit_index) =
-            (replica.last_entry.1 - replica.failed_proposal_count, replica.commit_index);
         let order = &mut plan.order;
         if shard_id == ShardId::CONTROLLER {
             order.catalog_entries = self.fetch_later_entries(replica.catalog_version).await?;
         }
+        order.last_index = inspections.find_commit_index(replica);
         (order.replica_id, order.last_entry) = (replica.replica_id, replica.last_entry);
         // Up to here, the survivor of a child has newer rows, also for the splits that it has missed itself.
         let mut covered_end = start.clone();
@@ -391,6 +387,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             shard_id: mapped.id,
             replica_id: 0,
             last_entry: (0, 0),
+            last_index: 0,
             epoch: self.epoch,
             other_voters: inspections.choose_other_voters(
                 &ClusterMap { nodes, ..ClusterMap::default() },
@@ -406,8 +403,6 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             start,
             order,
             ranges: Vec::from_iter((mapped.id != ShardId::CONTROLLER).then(|| mapped.range.clone())),
-            last_index: 0,
-            commit_index: 0,
             old_rows_descriptor: None,
             is_empty: false,
         }))

@@ -72,10 +72,13 @@ impl Worker {
             let message = format!("the replica of shard {} has damaged bucket rows", order.shard_id);
             return Ok(Err(Rejection::InvalidArgument(message)));
         }
-        tracing::warn!(shard_id = order.shard_id.0, ?order.last_entry, "recovering a shard without its quorum");
+        if !self.retain_unconfirmed_entries(order) {
+            return Ok(Err(RETRY_REJECTION));
+        }
+        tracing::warn!(shard_id = order.shard_id.0, ?order.last_entry, order.last_index, "recovering a shard without its quorum");
         let mut shard = self.take_shard(order.shard_id).expect("the check has found the shard");
         let replica = &mut shard.replica;
-        replica.apply_surviving_entries(&mut self.context)?;
+        replica.apply_surviving_entries(&mut self.context, order)?;
         let mut added_rows = build_added_rows(&self.context, replica, order)?;
         let state = replica.get_machine_state();
         let machine_state = if order.shard_id == ShardId::CONTROLLER {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use zonemeta_protocol::{MonotonicTime, ShardId};
+use zonemeta_protocol::{MonotonicTime, RecoveryOrder, ShardId};
 use zonemeta_replication::{ReplicaId, ShardMessage, SupersededData};
 
 use super::Worker;
@@ -15,8 +15,15 @@ use crate::{Effect, Job};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RetainedData {
+    Whole(ReplicaId),
+    /// Those after the index.
+    UnconfirmedEntries(ReplicaId, u64),
+}
+
 /// The start of each replica's latest job, and whether that has succeeded.
-pub(super) type Retentions = BTreeMap<(ShardId, ReplicaId), (MonotonicTime, Arc<OnceLock<bool>>)>;
+pub(super) type Retentions = BTreeMap<(ShardId, RetainedData), (MonotonicTime, Arc<OnceLock<bool>>)>;
 
 impl Worker {
     /// Returns whether `message` must be dropped, because it could remove or replace data that is not retained yet.
@@ -41,7 +48,7 @@ impl Worker {
         let Some(shard) = self.shards.get(&shard_id).filter(|shard| shard.replica.has_data()) else {
             return true;
         };
-        self.retain_data((shard_id, shard.replica.get_replica_id()), |worker| {
+        self.retain_data((shard_id, RetainedData::Whole(shard.replica.get_replica_id())), |worker| {
             worker.shards[&shard_id].replica.capture_data(&worker.context)
         })
     }
@@ -49,14 +56,27 @@ impl Worker {
     /// Like [`Worker::retain_replica`].
     pub(super) fn retain_standby(&mut self, shard_id: ShardId) -> bool {
         let Some(replica_id) = self.standbys.find_id_with_entries(shard_id) else { return true };
-        self.retain_data((shard_id, replica_id), |worker| {
+        self.retain_data((shard_id, RetainedData::Whole(replica_id)), |worker| {
             worker.standbys.capture_data(&worker.context, shard_id)
         })
     }
 
+    /// Like [`Worker::retain_replica`], for the entries that the checked `order` omits.
+    pub(super) fn retain_unconfirmed_entries(&mut self, order: &RecoveryOrder) -> bool {
+        let &RecoveryOrder { shard_id, last_index, .. } = order;
+        let replica_id = self.shards[&shard_id].replica.get_replica_id();
+        last_index == order.last_entry.1
+            || self.retain_data(
+                (shard_id, RetainedData::UnconfirmedEntries(replica_id, last_index)),
+                |worker| {
+                    worker.shards[&shard_id].replica.capture_unconfirmed_entries(&worker.context, last_index)
+                },
+            )
+    }
+
     fn retain_data(
         &mut self,
-        key: (ShardId, ReplicaId),
+        key: (ShardId, RetainedData),
         capture_data: impl Fn(&Worker) -> SupersededData,
     ) -> bool {
         let now = self.context.now.monotonic;

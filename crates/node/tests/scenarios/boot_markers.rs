@@ -225,7 +225,8 @@ fn keep_write_of_copy_when_standbys_replaced_third_voter() {
     keep_write_of_copy_after_replacement_of_third_voter(true);
 }
 
-/// A waived voter has no record of the copy, so the loss that the waiver accepts includes this one.
+/// A waived voter has no record of the copy. The return to the old marker rolls the node's memory back, which the rollback
+/// assumption excludes: journal/boot-marker.md shows that no design detects it.
 #[test]
 fn keep_write_of_copy_that_used_waiver_only_if_old_marker_is_removed() {
     for is_marker_removed in [false, true] {

@@ -82,6 +82,7 @@ fn build_order_of_epoch(
         shard_id,
         replica_id: replica.replica_id,
         last_entry: replica.last_entry,
+        last_index: replica.commit_index,
         other_voters: nodes[1..].iter().map(find_disk).collect(),
         epoch,
         missed_splits: Vec::new(),
@@ -96,6 +97,14 @@ fn send_order(cluster: &mut Cluster, survivor: NodeId, order: RecoveryOrder) -> 
 #[track_caller]
 fn recover_shard(cluster: &mut Cluster, shard_id: ShardId, nodes: [NodeId; 3]) {
     let order = build_order(cluster, shard_id, nodes);
+    assert_eq!(send_order(cluster, nodes[0], order), Ok(Reply::RecoveryStarted));
+}
+
+/// As with `--include-unconfirmed`.
+fn recover_with_unconfirmed_entries(cluster: &mut Cluster, nodes: [NodeId; 3]) {
+    let order = build_order(cluster, SHARD, nodes);
+    assert!(order.last_index < order.last_entry.1);
+    let order = RecoveryOrder { last_index: order.last_entry.1, ..order };
     assert_eq!(send_order(cluster, nodes[0], order), Ok(Reply::RecoveryStarted));
 }
 
@@ -120,7 +129,7 @@ fn keep_every_entry_of_survivor_and_reuse_no_lost_version() {
     let lost_version = put_version(&mut cluster, SHARD, "lost");
     [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
     cluster.network.remove_all_rules();
-    recover_shard(&mut cluster, SHARD, [third, leader, successor]);
+    recover_with_unconfirmed_entries(&mut cluster, [third, leader, successor]);
     assert_eq!(cluster.get_value(SHARD, "lost"), None);
     assert!(put_version(&mut cluster, SHARD, "lost") > lost_version);
     cluster.assert_shard_recovery(SHARD);
@@ -175,7 +184,7 @@ fn serve_nothing_until_second_zone_has_rows() {
     cluster[leader].wipe_disk();
     cluster[successor].power_off();
     cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
-    recover_shard(&mut cluster, SHARD, [third, leader, successor]);
+    recover_with_unconfirmed_entries(&mut cluster, [third, leader, successor]);
     cluster.assert_throughout(3 * SECOND, "the shard has no leader", |c| c.find_leader(SHARD).is_none());
     // The controller must learn of the recovery meanwhile, because former voters trust its map.
     let recovered = format!("{:?}", cluster.find_replica(third, SHARD).unwrap().descriptor);
@@ -736,6 +745,8 @@ fn refuse_recovery_without_fence_or_with_invalid_order() {
         superseded,
         RecoveryOrder { shard_id: ShardId(77), ..order.clone() },
         RecoveryOrder { last_entry: (1, 1), ..order.clone() },
+        RecoveryOrder { last_index: 0, ..order.clone() },
+        RecoveryOrder { last_index: order.last_entry.1 + 1, ..order.clone() },
         RecoveryOrder { epoch: RecoveryEpoch(u8::MAX), ..order.clone() },
         RecoveryOrder { other_voters: vec![(leader, None); 2], ..order.clone() },
         RecoveryOrder { other_voters: Vec::new(), ..order.clone() },

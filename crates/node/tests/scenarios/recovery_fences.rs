@@ -8,7 +8,7 @@ use zonemeta_client::recovery::{RecoveryDecision, RecoveryInventory, RecoveryPla
 use zonemeta_node::{SUPERSEDED_DIRECTORY_NAME, read_superseded_file};
 use zonemeta_protocol::{
     ERA_SHIFT, Error, NodeId, RecoveryEpoch, RecoveryFence, Rejection, Reply, RequestBody, ShardDescriptor,
-    ShardId, ShardRequest, WriteOutcome,
+    ShardId, ShardRequest, WriteOutcome, build_uuid, get_uuid_time_ms,
 };
 use zonemeta_storage::{FileSystem, RowChange};
 
@@ -213,7 +213,7 @@ fn raise_cluster_version_with_the_fence() {
     cluster.assert_shard_recovery(SHARD);
 }
 
-/// The survivor has proposed the write, or has never seen it.
+/// The survivor has proposed the write and restarted since, or has never seen it.
 #[test]
 fn apply_no_write_that_the_lost_quorum_reported_as_not_committed() {
     for is_proposed in [true, false] {
@@ -231,12 +231,80 @@ fn apply_no_write_that_the_lost_quorum_reported_as_not_committed() {
         cluster.call_leader(SHARD, ShardRequest::Write(lost)).unwrap();
         [successor, third].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
         cluster.network.remove_all_rules();
+        cluster[leader].cycle_power();
         run_recovery(&mut cluster, &[], &[]).unwrap();
         assert_eq!(cluster.get_value(SHARD, "key"), Some(1), "is_proposed={is_proposed}");
+        assert_eq!(is_key_retained(&cluster, leader, "key"), is_proposed);
         for request in [ShardRequest::Write(aborted), get_lost] {
             assert_eq!(cluster.call_leader(SHARD, request), Ok(Reply::Outcome(WriteOutcome::Expired)));
         }
     }
+}
+
+/// The leader's process sends the entry to the survivor, and crashes before its own log write.
+#[test]
+fn apply_no_aborted_write_that_only_the_surviving_follower_has() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    cluster.run_for(2 * SECOND);
+    let (write, synced_disk) = (cluster.build_put(SHARD, "key", 2), cluster[leader].disk.copy_image());
+    let lookup = ShardRequest::GetOutcome { position: write.position.clone(), uuid: write.uuid };
+    cluster[leader].conditions.sync_latency = std::time::Duration::MAX;
+    cluster.network.isolate_replica(SHARD, successor);
+    cluster.submit_request(leader, SHARD, ShardRequest::Write(write));
+    cluster.run_for(20 * STEP);
+    cluster[leader].kill_process();
+    cluster.network.remove_all_rules();
+    cluster.network.isolate_node(third);
+    (cluster[leader].disk, cluster[leader].conditions.sync_latency) = (synced_disk, STEP);
+    cluster[leader].power_on();
+    cluster.wait_for_failover(SHARD, third);
+    assert_eq!(cluster.call_leader(SHARD, lookup), Ok(Reply::Outcome(WriteOutcome::Aborted)));
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    cluster.network.remove_all_rules();
+    run_recovery(&mut cluster, &[], &[]).unwrap();
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(1));
+    assert!(is_key_retained(&cluster, third, "key"));
+}
+
+#[test]
+fn keep_last_write_of_idle_shard_whose_survivor_has_rebooted() {
+    for survivor_index in 0..3 {
+        let (mut cluster, node_ids) = Cluster::start();
+        cluster.put_value(SHARD, "key", 1);
+        cluster.run_for(SECOND);
+        for (index, node_id) in node_ids.into_iter().enumerate() {
+            if index == survivor_index {
+                cluster[node_id].cycle_power()
+            } else {
+                cluster[node_id].wipe_disk()
+            }
+        }
+        run_recovery(&mut cluster, &[], &[]).unwrap();
+        assert_eq!(cluster.get_value(SHARD, "key"), Some(1), "survivor_index={survivor_index}");
+    }
+}
+
+#[test]
+fn apply_no_aborted_write_whose_request_id_was_ahead_of_the_clock() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.network.isolate_node(third);
+    let mut write = cluster.build_put(SHARD, "key", 1);
+    write.uuid = build_uuid(get_uuid_time_ms(write.uuid) + 20_000, [1; 10]);
+    let lookup = ShardRequest::GetOutcome { position: write.position.clone(), uuid: write.uuid };
+    let is_aborted = (0..25).any(|_| {
+        cluster.run_for(SECOND);
+        cluster.call_node(leader, SHARD, lookup.clone()) == Ok(Reply::Outcome(WriteOutcome::Aborted))
+    });
+    assert!(is_aborted);
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    cluster.network.remove_all_rules();
+    run_recovery(&mut cluster, &[], &[]).unwrap();
+    assert_eq!(cluster.get_value(SHARD, "key"), None);
+    assert_eq!(
+        cluster.call_leader(SHARD, ShardRequest::Write(write)),
+        Ok(Reply::Outcome(WriteOutcome::Expired))
+    );
 }
 
 /// Whether a file in the node's directory of superseded replicas has a row of `key`.

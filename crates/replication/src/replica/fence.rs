@@ -34,4 +34,12 @@ impl Replica {
             (row_keys::list_spans(&self.header.descriptor), self.raft.list_entries_after(base_index, None));
         SupersededData::new(context, self.get_key(), spans, self.archive, entries)
     }
+
+    /// Returns the entries that a recovery up to `last_index` omits. Requires [`Replica::check_recovery`].
+    pub fn capture_unconfirmed_entries(&self, context: &ReplicaContext, last_index: u64) -> SupersededData {
+        let entries = self.raft.list_entries_after(last_index, None);
+        let mut data = SupersededData::new(context, self.get_key(), Vec::new(), Default::default(), entries);
+        data.name_suffix = "-unconfirmed";
+        data
+    }
 }

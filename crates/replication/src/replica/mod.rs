@@ -111,8 +111,8 @@ pub struct Replica {
     election: Election,
     /// Present exactly while `raft` has the leader role.
     leadership: Option<Leadership>,
-    /// The latest term that this process has led, and the index of the last entry before that term.
-    led_term: Option<(u64, u64)>,
+    /// The commit index that [`Replica::log_idle_commit_index`] has last written, or that of the start.
+    logged_commit_index: u64,
     snapshot_receiver: Option<SnapshotReceiver>,
     snapshot_failures: snapshot_space::SnapshotFailures,
     /// Also one that was refused. `None` once a peer has asked for rows since.
@@ -138,6 +138,7 @@ impl Replica {
         context.rollback.register_replica(&header.descriptor, header.replica_id);
         header.membership.assert_invariants();
         let raft = RaftNode::new(header.replica_id, &header.membership, applied.entry.index, vote_state, log);
+        let logged_commit_index = raft.get_commit_index();
         let mut replica = Replica {
             header,
             header_state: HeaderState::Durable,
@@ -149,7 +150,7 @@ impl Replica {
             unsynced: VecDeque::new(),
             election: Election::default(),
             leadership: None,
-            led_term: None,
+            logged_commit_index,
             snapshot_receiver: None,
             snapshot_failures: Default::default(),
             latest_offer: None,
@@ -336,7 +337,6 @@ impl Replica {
             (true, false) => {
                 tracing::debug!(shard_id, term, "became leader");
                 context.election_count += 1;
-                self.led_term = Some((term, self.raft.get_last_index() - 1));
                 self.election = Election::default();
                 self.leadership = Some(Leadership::new(term, context.now.monotonic));
                 self.update_followers(context);
@@ -363,6 +363,7 @@ impl Replica {
     /// Runs the timers. Returns whether any is still needed; if not, none is until the next input.
     pub fn handle_tick(&mut self, context: &mut ReplicaContext) -> bool {
         self.request_postponed_removal(context);
+        self.log_idle_commit_index(context);
         if self.leadership.is_none() {
             return self.tick_campaign(context) | self.tick_tail_handoff(context);
         }

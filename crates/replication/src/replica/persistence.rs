@@ -98,6 +98,17 @@ impl Replica {
         self.wait_for_log_write(context);
     }
 
+    /// An append logs the commit index, but none follows the last entry of an idle shard. A recovery applies only the
+    /// entries that are known to be committed, also after a restart.
+    pub(super) fn log_idle_commit_index(&mut self, context: &mut ReplicaContext) {
+        let commit_index = self.raft.get_commit_index();
+        let is_idle = commit_index == self.raft.get_last_index() && !self.raft.has_ready();
+        if commit_index > self.logged_commit_index && is_idle && !self.header.is_installing {
+            self.logged_commit_index = commit_index;
+            self.write_vote_state(context);
+        }
+    }
+
     /// Call on a worker that has taken the replica from another, directly after its last [`Replica::advance`]. That
     /// worker's log writes must be submitted, so that the next sync of this one covers them.
     pub fn enter_worker(&mut self, context: &mut ReplicaContext) {

@@ -65,7 +65,6 @@ impl Replica {
             voter_halves: [Role::Incoming, Role::Outgoing].map(list_voters),
             standby_rules: standby_rules.collect(),
             catalog_version: 0,
-            failed_proposal_count: self.count_failed_proposals(),
         }
     }
 
@@ -80,6 +79,8 @@ impl Replica {
                 order.last_entry, local.last_entry
             ));
         }
+        validate_range("last_index", order.last_index, local.commit_index, local.last_entry.1)
+            .map_err(|error| error.message)?;
         Self::check_fence(context, &self.header.descriptor, order.epoch)?;
         for split in order.missed_splits.iter().filter(|split| split.is_recovered) {
             check_range_fence(context, split.child_id, &split.start, order.epoch)?;
@@ -137,20 +138,15 @@ impl Replica {
         Ok(())
     }
 
-    /// Counts the entries that this process has proposed and never seen committed. It has acknowledged none, and a later
-    /// leader may have reported their writes as not committed.
-    pub fn count_failed_proposals(&self) -> u64 {
-        let (last_term, last_index) = self.raft.get_log_end();
-        let led_term = self.led_term.filter(|&(term, _)| term == last_term);
-        led_term
-            .map_or(0, |(_, previous_index)| last_index - previous_index.max(self.raft.get_commit_index()))
-    }
-
-    /// Applies all entries but failed proposals, because a lost leader may have acknowledged any other. Requires that no
-    /// log write is unsynced.
-    pub fn apply_surviving_entries(&mut self, context: &mut ReplicaContext) -> StorageResult<()> {
+    /// Applies the entries up to [`RecoveryOrder::last_index`]. Requires [`Replica::check_recovery`], and that no log
+    /// write is unsynced.
+    pub fn apply_surviving_entries(
+        &mut self,
+        context: &mut ReplicaContext,
+        order: &RecoveryOrder,
+    ) -> StorageResult<()> {
         self.step_down(context);
-        self.raft.force_commit(self.raft.get_last_index() - self.count_failed_proposals());
+        self.raft.force_commit(order.last_index);
         self.advance(context).map(drop)
     }
 
