@@ -30,8 +30,28 @@ The copy has no marker, so its check needed each voter. It can have passed C in 
 - C must have voted both in the marker's membership and in the latest, so that every check in between needed it. `requires_one_of` evaluates the rule of the check itself for that, which covers standbys and joint configurations.
 - C's own marker can be outdated. Once its replica has needed a full check, C reports only what its present process has seen. Before its check ends, it does not answer its own zone.
 
-**Outside the argument.** A copy that passed C by a waiver, which accepts such a loss. Two processes of one node at once. And outdated directories with matching markers in two zones at once:
+**Outside the argument.** A copy that passed C by [a waiver](#a-waiver-on-another-host). Two processes of one node at once. And outdated directories with matching markers in two zones at once:
 such a directory counts as a restored disk from the start of its copy, if it is ever started again.
+
+## A waiver on another host
+
+Voter B's process stops on host 1, and C is cut off or stopped.
+
+| Execution | Meanwhile |
+|---|---|
+| X | A's zone is lost |
+| Y | A copy of B starts on host 2, the operator waives C, and the copy commits with A. It stops, and A's zone is lost |
+
+B then starts on host 1, and reaches C. In Y, nothing has reached host 1 or C, so their disks, memory and clocks are as in X. X is the restart of a process during one
+zone's outage, and must serve. So Y serves too, without the copy's writes.
+
+| Attempt | Why it fails |
+|---|---|
+| The inventory or other nodes record the waiver | No node reads the inventory, and a cluster of three has no other node |
+| A marker expires | A stopped process can outlast any period in X, and a paused host's clock stops in Y |
+| Refuse a waiver on a node that has changed its host | A cloned virtual machine looks like a rebooted one. And it leaves only `admin recover`, which assumes the same of host 1 |
+
+In Y, the node continues from an earlier state of its memory. That is a restored runtime directory, so the rollback assumption names it, and `admin waive` prints the precaution.
 
 ## Options
 

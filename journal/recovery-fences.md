@@ -62,12 +62,7 @@ The caller may have deleted such a write's bytes. It could take effect in three 
 | The controller has lost the fence of an ID whose bucket did not exist | The same, for every name without a bucket. Existing buckets abort earlier IDs that have no outcome |
 | The survivor's log has the entry, which the lost quorum had overwritten | A survivor that proposed the entry itself, and saw no commit, does not apply it |
 
-Two gaps remain, and the report names the ranges and counts the entries for them.
-
-- An ID can be dated up to five minutes ahead. Expiring those too would refuse every write for five minutes after a recovery.
-- A follower, or a leader that has restarted since, cannot tell an overwritten entry from an acknowledged one: in both executions it has
-  the entry and no commit. Discarding all such entries would lose the last acknowledged write of every idle shard whose survivor has restarted,
-  because only a later entry logs a commit. Applying them is wrong only if a leader lost power before its own sync, or was cut off and then restarted.
+That left IDs from the future, and the entries of a follower or of a restarted leader. [A later change](not-committed-after-recovery.md) closed both.
 
 ## Superseded data
 
