@@ -22,6 +22,7 @@ mod output;
 mod placement;
 mod proxy;
 mod recover;
+mod scan;
 mod session;
 mod status;
 mod upgrade;
@@ -70,6 +71,8 @@ enum Command {
     List(listing::ListArguments),
     /// List all versions and delete markers, newest first for each key
     Versions(listing::VersionsArguments),
+    #[command(flatten)]
+    Scan(scan::ScanCommand),
     /// Create, complete, abort and list multipart uploads
     #[command(subcommand)]
     Upload(uploads::UploadCommand),
@@ -181,6 +184,7 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         Command::Object(command) => objects::run_object_command(&session.await?, command).await,
         Command::List(arguments) => listing::list_objects(&session.await?, arguments).await,
         Command::Versions(arguments) => listing::list_versions(&session.await?, arguments).await,
+        Command::Scan(command) => scan::run_scan_command(&session.await?, command).await,
         Command::Upload(command) => uploads::run_upload_command(&session.await?, command).await,
         Command::Garbage(command) => garbage::run_garbage_command(&session.await?, command).await,
         Command::Call { operation } => call::call_operation(&session.await?, &operation).await,

@@ -6,12 +6,16 @@ use zonemeta_protocol::{Error, Operation, OperationMemory};
 use crate::listing::validate_listing_token;
 use crate::options::Options;
 use crate::tasks::garbage::validate_garbage_token;
+use crate::tasks::object_scan::validate_scan_token;
+use crate::tasks::partition_garbage::validate_partition_garbage_token;
 
 pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Result<(), Error> {
     validate_range("max_attempts", options.max_attempts, 1, u32::MAX)?;
     operation.validate()?;
     match operation {
         Operation::ListObjects(listing) => validate_listing_token(listing),
+        Operation::ScanObjects(request) => validate_scan_token(request),
+        Operation::ListPartitionGarbage(request) => validate_partition_garbage_token(request),
         Operation::ListVersions(request) => validate_listing_token(&request.listing),
         Operation::ListUploads(request) => validate_listing_token(&request.listing),
         Operation::ListGarbage(request) => validate_garbage_token(request),

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use zonemeta_protocol::{CatalogBounds, CatalogChanges, CatalogEntry, CatalogQuery, ControlResponse};
+use zonemeta_protocol::{
+    BucketId, CatalogBounds, CatalogChanges, CatalogEntry, CatalogQuery, ControlResponse,
+};
 
 use crate::catalog::{build_changes, collect_page};
 
@@ -16,8 +18,13 @@ const MAX_EXAMINED_NAME_COUNT: usize = 10_000;
 pub struct CatalogCache {
     entries: BTreeMap<String, Arc<CatalogEntry>>,
     entries_by_version: BTreeMap<u64, Arc<CatalogEntry>>,
+    entries_by_bucket_id: BTreeMap<BucketId, Arc<CatalogEntry>>,
     /// Every name whose latest change has at most this version has that change here.
     version: u64,
+}
+
+fn iter_bucket_ids(entry: &CatalogEntry) -> impl Iterator<Item = BucketId> {
+    entry.deleted.iter().chain(&entry.current).map(|bucket| bucket.layout.bucket_id)
 }
 
 impl CatalogCache {
@@ -60,12 +67,21 @@ impl CatalogCache {
                     listed.map(|(entry, _)| entry).take(*max_count as usize),
                 ))
             }
+            CatalogQuery::FindNames { bucket_ids } => {
+                ControlResponse::Names(self.find_names(bucket_ids, bounds))
+            }
             CatalogQuery::Sync(request) => {
                 let first_version = request.after_version.saturating_add(1).max(bounds.min_version);
                 let entries = self.entries_by_version.range(first_version..).map(|(_, entry)| &**entry);
                 ControlResponse::Changes(build_changes(*request, bounds, collect_page(entries)))
             }
         }
+    }
+
+    pub fn find_names(&self, bucket_ids: &[BucketId], bounds: CatalogBounds) -> Vec<(BucketId, String)> {
+        let find_entry =
+            |id| self.entries_by_bucket_id.get(id).filter(|entry| entry.version >= bounds.min_version);
+        bucket_ids.iter().filter_map(|id| Some((*id, find_entry(id)?.name.clone()))).collect()
     }
 
     /// Keeps the higher version of each name, and returns whether any has changed. The cache's version stays, because
@@ -77,7 +93,9 @@ impl CatalogCache {
                 let entry = Arc::new(entry);
                 if let Some(previous) = self.entries.insert(entry.name.clone(), entry.clone()) {
                     self.entries_by_version.remove(&previous.version);
+                    iter_bucket_ids(&previous).for_each(|id| _ = self.entries_by_bucket_id.remove(&id));
                 }
+                self.entries_by_bucket_id.extend(iter_bucket_ids(&entry).map(|id| (id, entry.clone())));
                 self.entries_by_version.insert(entry.version, entry);
                 has_changed = true;
             }

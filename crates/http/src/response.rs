@@ -13,6 +13,8 @@ use zonemeta_protocol::{
     UploadWritten, Written,
 };
 
+use crate::operations::partitions::ScanBody;
+
 /// Suggested with a `retry_later` error that carries no delay of its own.
 const DEFAULT_RETRY_AFTER_MS: u32 = 100;
 
@@ -54,6 +56,10 @@ pub enum SuccessBody {
         next_continuation_token: Option<String>,
     },
     Uploads(UploadPage),
+    Partitions {
+        partitions: Vec<String>,
+    },
+    Scan(ScanBody),
     Parts(PartPage),
     Garbage(GarbagePage),
     Hold(GarbageHold),
@@ -154,6 +160,8 @@ impl SuccessBody {
                 next_continuation_token: page.next_continuation_token,
             },
             Output::Uploads(page) => SuccessBody::Uploads(page),
+            Output::Partitions(partitions) => SuccessBody::Partitions { partitions },
+            Output::Scan(page) => SuccessBody::Scan(page.into()),
             Output::Parts(page) => SuccessBody::Parts(page),
             Output::Garbage(page) => SuccessBody::Garbage(page),
             Output::GarbageHold(hold) => SuccessBody::Hold(hold),

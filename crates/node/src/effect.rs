@@ -124,6 +124,7 @@ pub(crate) enum JobResult {
     Read { shard_id: ShardId, service_id: u64, output: Option<ReadOutput>, permit: Option<ReadPermit> },
     WorkLimitExceeded { job: Box<RequestJob>, permit: Option<ReadPermit> },
     LongRead(Flow, Box<JobResult>),
+    BulkRead { started_at: MonotonicTime, result: Box<JobResult> },
     Replica { shard_id: ShardId, replica_id: ReplicaId, output: Option<JobOutput> },
     CheckpointFlushed,
     RecoveryFlushed(Vec<ChildReplica>),

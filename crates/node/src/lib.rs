@@ -4,6 +4,7 @@
 //! The server runs each on its own thread, and the simulator runs the same parts on virtual time.
 
 mod admission;
+mod bulk_reads;
 mod catalog_file;
 mod checkpoint;
 mod core_speed;

@@ -4,20 +4,21 @@
 //! A listing subtracts what the key still references or has referenced again, and the locations of a row that is held
 //! or within the grace period. Each of those is listed later from a row of its own, so the subtraction leaks nothing.
 
+use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
-    ListEntry, Location, Operation, Position, Reply, ScanRequest, ScanResponse, ShardRequest, Uuid,
-    encode_key,
+    BucketId, BulkPage, BulkRow, Location, Operation, Position, PositionRange, Reply, ScanRequest,
+    ScanResponse, ShardRequest, Uuid,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
-use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageResult};
+use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageError, StorageResult};
 
 use crate::extents::ExtentSet;
+use crate::garbage_scan::{DueGarbage, GarbageQuery, read_due_garbage};
 use crate::lookup::{KeyRequest, KeyRows};
 use crate::machine::{ObjectMachine, ReadResult, Reserved, start_snapshot_read};
 use crate::pipeline::Sequenced;
 use crate::record_row::RecordRow;
 use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, PART_FAMILY, RECORD_FAMILY, VERSION_FAMILY};
-use crate::scan::{ContentBudget, scan_family};
 use crate::shard_time::{MAX_COMMIT_TIME_MS, ShardTime};
 use crate::validation::get_bucket_id;
 
@@ -25,11 +26,28 @@ use crate::validation::get_bucket_id;
 /// in a response. It takes three versions or uploads that reference distinct extents of the same released blobs.
 const MAX_EXCLUDED_EXTENT_COUNT: usize = 2 * zonemeta_protocol::limits::MAX_LOCATION_COUNT;
 
+pub(crate) struct GarbageRequest {
+    pub range: PositionRange,
+    pub min_age_ms: Option<u64>,
+    pub max_rows: u32,
+    pub max_content_bytes: u32,
+    pub form: GarbageForm,
+}
+
+/// Selects the type of the reply.
+#[derive(Clone, Copy)]
+pub(crate) enum GarbageForm {
+    Listing,
+    /// Has the bucket of a [`zonemeta_protocol::BulkScan`] for a single one.
+    Bulk(Option<BucketId>),
+}
+
 pub(crate) struct GarbageScan {
     reply_id: ReplyId,
     reply: Reserved<Reply>,
-    /// The rows of which nothing remains after the subtraction.
+    /// See [`DueGarbage`].
     empty_rows: Vec<(Position, Uuid)>,
+    chunks: Vec<(PositionRange, u64)>,
 }
 
 /// Tells whether a garbage row is old enough to be listed, and older than every hold.
@@ -45,11 +63,12 @@ impl AgeFilter {
         AgeFilter { min_age_ms: min_age_ms.unwrap_or(self.min_age_ms), ..self }
     }
 
-    fn is_listed(self, garbage: &rows::Garbage) -> bool {
+    /// Once false, it is false for every later `superseded_at_ms`.
+    pub fn is_due(self, superseded_at_ms: u64) -> bool {
         // The row has the time of the write's evaluation, and readers got its locations until the commit.
-        let committed_at_ms = garbage.superseded_at_ms.max(self.time.start_ms) + MAX_COMMIT_TIME_MS;
+        let committed_at_ms = superseded_at_ms.max(self.time.start_ms) + MAX_COMMIT_TIME_MS;
         self.time.now_ms.saturating_sub(committed_at_ms) >= self.min_age_ms
-            && garbage.superseded_at_ms < self.hold_start_ms
+            && superseded_at_ms < self.hold_start_ms
     }
 }
 
@@ -69,24 +88,39 @@ impl ObjectMachine {
         &mut self,
         context: &mut MachineContext<'_>,
         reply_id: ReplyId,
-        scan: ScanRequest,
-        min_age_ms: Option<u64>,
+        request: GarbageRequest,
     ) {
-        let filter = self.build_age_filter(context, &scan.range.start).with_min_age(min_age_ms);
-        let (shard_end, memory) = (self.range.end.clone(), self.memory.clone());
+        let GarbageRequest { mut range, min_age_ms, max_rows, max_content_bytes, form } = request;
+        let filter = self.build_age_filter(context, &range.start).with_min_age(min_age_ms);
+        range.end = range.end.min(self.range.end.clone());
+        let (ranges, end) = self.garbage_ages.find_due_ranges(&range, |time_ms| filter.is_due(time_ms));
+        let (applied_time_ms, max_rows) =
+            (self.pipeline.get_applied_time().now_ms, max_rows.min(MAX_PAGE_ENTRIES) as usize);
+        let query = GarbageQuery { ranges, end, filter, applied_time_ms, max_rows, max_content_bytes };
+        let memory = self.memory.clone();
         start_snapshot_read(context, reply_id, move |reader| {
-            let (response, empty_rows) = scan_garbage(reader, &scan, &shard_end, filter)?;
+            let mut page = read_due_garbage(reader, &query)?;
+            let reply = memory.reserve_reply(take_reply(&mut page, form)?);
             Ok(ReadResult::Garbage(GarbageScan {
                 reply_id,
-                reply: memory.reserve_reply(Reply::Scan(response)),
-                empty_rows,
+                reply,
+                empty_rows: page.empty_rows,
+                chunks: page.chunks,
             }))
         });
     }
 
     /// No collector sees an empty row, so the node acknowledges it.
     pub(crate) fn handle_garbage_scan(&mut self, context: &mut MachineContext<'_>, scan: GarbageScan) {
-        context.effects.responses.push((scan.reply_id, scan.reply.map(|(reply, _)| reply)));
+        let mut reply = scan.reply.map(|(reply, _)| reply);
+        if let Ok(Reply::BulkPage(page)) = &mut reply {
+            // A bucket that is open now was open at the snapshot.
+            page.deleted_bucket_ids.retain(|&bucket_id| self.find_read_rejection(bucket_id).is_some());
+        }
+        context.effects.responses.push((scan.reply_id, reply));
+        for (range, min_time_ms) in scan.chunks {
+            self.garbage_ages.record_chunk(range, min_time_ms);
+        }
         context.effects.operations.extend(scan.empty_rows.into_iter().map(|(position, uuid)| {
             let request = Box::new(ShardRequest::AcknowledgeGarbage { position, uuid });
             Operation::CallShard { shard_id: self.shard_id, request }
@@ -146,61 +180,37 @@ impl ObjectMachine {
     }
 }
 
-fn scan_garbage(
-    reader: &dyn RowReader,
-    request: &ScanRequest,
-    shard_end: &Position,
-    filter: AgeFilter,
-) -> StorageResult<(ScanResponse, Vec<(Position, Uuid)>)> {
-    let mut response = scan_family(reader, GARBAGE_FAMILY, request, shard_end, |key, row_key, value| {
-        let (garbage, uuid) = (rows::decode_garbage(value)?, rows::decode_outcome_key_uuid(row_key)?);
-        Ok(filter.is_listed(&garbage).then(|| ListEntry::Garbage { key, uuid, locations: garbage.locations }))
-    })?;
-    let (slot, bucket_id, _) = request.range.start.split().expect("validation rejects truncated positions");
-    let (mut empty_rows, mut content) = (Vec::new(), ContentBudget::new(request));
-    let mut rows = std::mem::take(&mut response.entries);
-    for key_rows in rows.chunk_by_mut(|left, right| left.get_key() == right.get_key()) {
-        let position = Position::new(slot, bucket_id, &encode_key(key_rows[0].get_key()));
-        let candidates = key_rows.iter().flat_map(get_locations).collect();
-        let Some(excluded) = find_excluded_bytes(reader, &position, &candidates, filter)? else { continue };
-        for row in key_rows {
-            let ListEntry::Garbage { key, uuid, locations } = row else { continue };
-            // The subtraction can divide one location into as many as `excluded` has extents.
-            excluded.subtract_from(locations);
-            if locations.is_empty() {
-                empty_rows.push((position.clone(), *uuid));
-                continue;
-            }
-            let entry = ListEntry::Garbage {
-                key: std::mem::take(key),
-                uuid: *uuid,
-                locations: std::mem::take(locations),
-            };
-            if !content.add_entry(&entry) {
-                response.reached = Position::new(slot, bucket_id, &entry.build_start());
-                response.is_size_limited = true;
-                return Ok((response, empty_rows));
-            }
-            response.entries.push(entry);
-        }
+/// The `deleted_bucket_ids` of the result are all its buckets.
+fn take_reply(page: &mut DueGarbage, form: GarbageForm) -> StorageResult<Reply> {
+    let (rows, reached) = (std::mem::take(&mut page.rows), std::mem::take(&mut page.reached));
+    if let GarbageForm::Bulk(bucket_id) = form {
+        let mut deleted_bucket_ids = Vec::from_iter(rows.iter().map(BulkRow::get_bucket_id).chain(bucket_id));
+        deleted_bucket_ids.dedup();
+        let page = BulkPage { rows, reached, scanned_count: page.scanned_count, deleted_bucket_ids };
+        return Ok(Reply::BulkPage(Box::new(page)));
     }
-    Ok((response, empty_rows))
+    let entries = rows.into_iter().map(|row| {
+        let position = row.position.clone();
+        row.into_garbage_entry().ok_or_else(|| {
+            StorageError::Corruption(format!("garbage row {position:?} does not hold a UTF-8 key"))
+        })
+    });
+    Ok(Reply::Scan(ScanResponse {
+        entries: entries.collect::<Result<_, _>>()?,
+        reached,
+        is_size_limited: page.is_size_limited,
+    }))
 }
 
-fn get_locations(entry: &ListEntry) -> &[Location] {
-    match entry {
-        ListEntry::Garbage { locations, .. } => locations,
-        _ => &[],
-    }
-}
-
-/// Reads every row of the key, and keeps only the locations that overlap `candidates`. Returns `None` beyond
-/// [`MAX_EXCLUDED_EXTENT_COUNT`].
+/// Reads the key's record and its rows in each family that `needs_family` selects, and keeps only the locations that
+/// overlap `candidates`. Returns `None` beyond [`MAX_EXCLUDED_EXTENT_COUNT`].
 pub(crate) fn find_excluded_bytes(
     reader: &dyn RowReader,
     position: &Position,
     candidates: &ExtentSet,
     filter: AgeFilter,
+    needs_family: impl Fn(u8) -> bool,
+    read_bytes: &mut usize,
 ) -> StorageResult<Option<ExtentSet>> {
     let (mut excluded, mut is_within_limit) = (ExtentSet::default(), true);
     let max_extent_count = candidates.count_extents() + MAX_EXCLUDED_EXTENT_COUNT;
@@ -211,17 +221,21 @@ pub(crate) fn find_excluded_bytes(
         Ok(is_within_limit)
     };
     if let Some(value) = reader.get(&rows::encode_position_key(RECORD_FAMILY, position))? {
+        *read_bytes += value.len();
         exclude_locations(RecordRow::decode(&value)?.packed.decode_locations()?)?;
     }
-    rows::visit_key_rows(reader, VERSION_FAMILY, position, |_, value| {
-        exclude_locations(RecordRow::decode(value)?.packed.decode_locations()?)
-    })?;
-    rows::visit_key_rows(reader, PART_FAMILY, position, |_, value| {
-        exclude_locations(rows::decode_part(value)?.locations)
-    })?;
-    rows::visit_key_rows(reader, GARBAGE_FAMILY, position, |_, value| {
-        let garbage = rows::decode_garbage(value)?;
-        if filter.is_listed(&garbage) { Ok(true) } else { exclude_locations(garbage.locations) }
-    })?;
+    for family in
+        [VERSION_FAMILY, PART_FAMILY, GARBAGE_FAMILY].into_iter().filter(|&family| needs_family(family))
+    {
+        rows::visit_key_rows(reader, family, position, |row_key, value| {
+            *read_bytes += row_key.len() + value.len();
+            match family {
+                VERSION_FAMILY => exclude_locations(RecordRow::decode(value)?.packed.decode_locations()?),
+                PART_FAMILY => exclude_locations(rows::decode_part(value)?.locations),
+                _ if filter.is_due(rows::decode_garbage_time_ms(value)?) => Ok(true),
+                _ => exclude_locations(rows::decode_garbage(value)?.locations),
+            }
+        })?;
+    }
     Ok(is_within_limit.then_some(excluded))
 }

@@ -11,12 +11,13 @@
 //! | `records`, `versions`, `imports`, `uploads` | The evaluation of each kind of write |
 //! | `key_change` | The row changes of every change of a key's versions and parts |
 //! | `version_counter` | The next version, and the recovery epoch that bounds it |
-//! | `garbage`, `extents` | Listing and acknowledgement of released locations |
+//! | `garbage`, `garbage_scan`, `garbage_ages`, `extents` | Listing and acknowledgement of released locations |
 //! | `retention_policy` | Garbage holds, and the retention periods of the cluster |
 //! | `tombstones`, `tombstone_retention` | What an import may not restore unasked, and for how long that is known |
 //! | `buckets` | Bucket fences, tombstones and the emptiness check |
 //! | `reconciliation` | The catalog's bucket IDs after a recovery from a lost quorum |
 //! | `scan`, `version_reads`, `upload_reads` | Bounded scans of a stripe, and reads of versions and parts |
+//! | `bulk_scan`, `object_scan` | The pages of partitions |
 //! | `pipeline`, `in_flight` | Unapplied proposals, their rows, and the responses that wait for them |
 //! | `shard_time`, `used_times`, `sweep` | Request ID expiry, and the purge of expired outcomes |
 //! | `rows`, `record_row`, `digest`, `machine_state`, `stored_types` | Stored formats |
@@ -25,6 +26,7 @@
 
 mod bucket_table;
 mod buckets;
+mod bulk_scan;
 mod conditions;
 mod descriptor_exchange;
 mod digest;
@@ -32,6 +34,8 @@ mod directory_cache;
 mod empty_ranges;
 mod extents;
 mod garbage;
+mod garbage_ages;
+mod garbage_scan;
 mod imports;
 mod in_flight;
 mod key_change;
@@ -39,6 +43,7 @@ mod lookup;
 mod machine;
 mod machine_state;
 mod memory;
+mod object_scan;
 mod outcome_filter;
 mod pipeline;
 mod reconciliation;

@@ -22,6 +22,7 @@ use crate::buckets::EmptinessCheck;
 use crate::directory_cache::DirectoryCache;
 use crate::empty_ranges::{EmptyRanges, WatchId};
 use crate::garbage::GarbageScan;
+use crate::garbage_ages::GarbageAges;
 use crate::in_flight::InFlightRows;
 use crate::lookup::{KeyAction, KeyRequest, KeyWrite, Lookup, QUEUE_REJECTION};
 use crate::machine_state::{MachineState, StateExtension};
@@ -149,6 +150,7 @@ pub struct ObjectMachine {
     pub(crate) blocked_keys: FxHashMap<Position, VecDeque<KeyRequest>>,
     pub(crate) outcome_filter: OutcomeFilter,
     pub(crate) sweep: Sweep,
+    pub(crate) garbage_ages: GarbageAges,
     pub(crate) directories: DirectoryCache,
     pub(crate) empty_ranges: EmptyRanges,
     pub(crate) memory: RequestMemory,
@@ -182,6 +184,7 @@ impl ObjectMachine {
             in_flight_outcomes: InFlightRows::new(),
             empty_ranges: EmptyRanges::default(),
             directories: DirectoryCache::default(),
+            garbage_ages: GarbageAges::default(),
             blocked_keys: FxHashMap::default(),
             outcome_filter: OutcomeFilter::new(state.newest_outcome_ms),
             sweep: Sweep::new(state.oldest_outcome_ms),
@@ -280,6 +283,7 @@ impl ObjectMachine {
             ShardRequest::Get { position } => serve_get(context, &self.memory, reply_id, &position)?,
             ShardRequest::Query { position, query } => self.start_query(context, reply_id, position, query),
             ShardRequest::Scan(scan) => self.start_scan(context, reply_id, scan),
+            ShardRequest::BulkScan(scan) => self.start_bulk_scan(context, reply_id, *scan),
             ShardRequest::Write(WriteRequest {
                 position,
                 uuid,

@@ -162,6 +162,11 @@ pub(crate) fn decode_garbage(value: &[u8]) -> StorageResult<Garbage> {
     Ok(codec::decode::<(StoredOutcome, Garbage)>(value)?.1)
 }
 
+/// Returns [`Garbage::superseded_at_ms`] without decoding the locations.
+pub(crate) fn decode_garbage_time_ms(value: &[u8]) -> StorageResult<u64> {
+    Ok(codec::decode_prefix::<(StoredOutcome, u64)>(value)?.0.1)
+}
+
 pub(crate) fn decode_outcome_key_uuid(key: &[u8]) -> StorageResult<Uuid> {
     let uuid = key.last_chunk().ok_or_else(|| {
         StorageError::Corruption(format!("outcome row key is truncated to {} bytes", key.len()))

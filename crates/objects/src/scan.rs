@@ -12,7 +12,7 @@ use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{Engine, RowReader, RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult};
 
 use crate::empty_ranges::find_empty_end;
-use crate::garbage::find_excluded_bytes;
+use crate::garbage::{GarbageForm, GarbageRequest, find_excluded_bytes};
 use crate::machine::{ObjectMachine, ReadResult, start_request_read, start_snapshot_read};
 use crate::record_row::RecordRow;
 use crate::rows::{RECORD_FAMILY, encode_position_key};
@@ -69,7 +69,17 @@ impl ObjectMachine {
                     scan_versions(reader, &scan, &shard_end, include_content).map(Reply::Scan)
                 }),
             ),
-            ScanKind::Garbage { min_age_ms } => self.start_garbage_scan(context, reply_id, scan, min_age_ms),
+            ScanKind::Garbage { min_age_ms } => {
+                let ScanRequest { range, max_entries: max_rows, max_content_bytes, .. } = scan;
+                let request = GarbageRequest {
+                    range,
+                    min_age_ms,
+                    max_rows,
+                    max_content_bytes,
+                    form: GarbageForm::Listing,
+                };
+                self.start_garbage_scan(context, reply_id, request)
+            }
             ScanKind::RemainingRows => self.start_remaining_row_scan(context, reply_id, scan),
         }
     }
@@ -135,7 +145,7 @@ impl ObjectMachine {
                     KeyQuery::FilterGarbage { ref mut locations, min_age_ms } => {
                         let filter = age_filter.expect("the query is FilterGarbage").with_min_age(min_age_ms);
                         let candidates = locations.iter().collect();
-                        find_excluded_bytes(reader, &position, &candidates, filter)?.map_or(
+                        find_excluded_bytes(reader, &position, &candidates, filter, |_| true, &mut 0)?.map_or(
                             Reply::Done,
                             |excluded| {
                                 excluded.subtract_from(locations);
@@ -177,7 +187,7 @@ pub(crate) fn scan_family(
         entries: Vec::new(),
         reached: Vec::new(),
         size_bytes: 0,
-        content: ContentBudget::new(request),
+        content: ContentBudget::new(request.max_content_bytes),
         key_buffer: Vec::new(),
         seek_count: 0,
     };
@@ -211,27 +221,22 @@ pub(crate) fn scan_family(
 pub(crate) struct ContentBudget {
     max_bytes: u32,
     used_bytes: usize,
-    is_exceeded: bool,
+    pub is_exceeded: bool,
 }
 
 impl ContentBudget {
-    pub fn new(request: &ScanRequest) -> ContentBudget {
-        ContentBudget {
-            max_bytes: request.max_content_bytes.min(MAX_SCAN_CONTENT_BYTES),
-            used_bytes: 0,
-            is_exceeded: false,
-        }
+    pub fn new(max_bytes: u32) -> ContentBudget {
+        ContentBudget { max_bytes: max_bytes.min(MAX_SCAN_CONTENT_BYTES), used_bytes: 0, is_exceeded: false }
     }
 
-    fn check_fit(&mut self, size_bytes: usize) -> bool {
+    pub fn check_fit(&mut self, size_bytes: usize) -> bool {
         let is_exempt = self.used_bytes == 0 && self.max_bytes == MAX_SCAN_CONTENT_BYTES;
         self.is_exceeded = !is_exempt && self.used_bytes + size_bytes > self.max_bytes as usize;
         !self.is_exceeded
     }
 
-    /// Returns whether `entry` fits.
-    pub fn add_entry(&mut self, entry: &ListEntry) -> bool {
-        let size_bytes = entry.estimate_content_bytes();
+    /// Returns whether an entry of `size_bytes` fits.
+    pub fn add_bytes(&mut self, size_bytes: usize) -> bool {
         let is_fitting = self.check_fit(size_bytes);
         self.used_bytes += size_bytes;
         is_fitting
@@ -283,7 +288,7 @@ impl Scanner<'_> {
             !matches!(self.request.kind, ScanKind::Objects | ScanKind::Versions { include_content: false });
         if (!has_content || self.content.check_fit(value.len() / 2))
             && let Some(entry) = build_entry(key.to_owned(), row_key, value)?
-            && self.content.add_entry(&entry)
+            && self.content.add_bytes(entry.estimate_content_bytes())
         {
             self.entries.push(entry);
         }

@@ -1,7 +1,7 @@
 //! Purges the outcome rows of expired request IDs (safety rule 10), and discarded tombstones.
 //!
 //! Outcome rows are ordered by key, not by time, so a pass reads them all. It is paced by the rate at which
-//! they are written, and does not start while few can have expired.
+//! they are written or purged, and does not start while few can have expired.
 
 use zonemeta_protocol::{DiskFullness, Position, PositionRange, STRIPE_PREFIX_BYTES, get_uuid_time_ms};
 use zonemeta_replication::MachineContext;
@@ -19,6 +19,9 @@ const SCANNED_ROWS_PER_WRITTEN_ROW: usize = 4;
 const SCANNED_ROWS_PER_TICK: usize = 256;
 /// Replaces that while a voter's disk refuses puts, which then cannot pace the pass that frees their space.
 const FULL_DISK_SCANNED_ROWS_PER_TICK: usize = 16_384;
+/// A purged row raises the budget as a written one does, because a burst of writes has ended before its pass starts. This
+/// limits that per tick, since all shards of a node may have such a pass.
+const MAX_REFUNDED_ROWS_PER_TICK: usize = 4096;
 const MAX_ROWS_PER_JOB: usize = 512;
 /// What a job costs at least, in rows, when tombstones end its scan early.
 const MIN_ROWS_PER_JOB: usize = 32;
@@ -42,6 +45,8 @@ struct Pass {
     /// The lowest UUID time of the rows that the pass has kept, and of those written since it started.
     oldest_ms: Option<u64>,
     row_budget: usize,
+    /// What purged rows may still add to `row_budget` before the next tick.
+    refundable_row_count: usize,
 }
 
 #[derive(Default)]
@@ -63,7 +68,14 @@ impl Pass {
     fn new(range: &PositionRange, start_sequence: Sequence) -> Pass {
         let [start, end] =
             [&range.start, &range.end].map(|bound| encode_position_key(OUTCOME_FAMILY, bound).to_vec());
-        Pass { cursor: Some(start), end, start_sequence, oldest_ms: None, row_budget: 0 }
+        Pass {
+            cursor: Some(start),
+            end,
+            start_sequence,
+            oldest_ms: None,
+            row_budget: 0,
+            refundable_row_count: 0,
+        }
     }
 
     fn raise_budget(&mut self, row_count: usize) {
@@ -115,6 +127,7 @@ impl ObjectMachine {
         }
         let applied = self.pipeline.get_applied_sequence();
         if let Some(pass) = self.sweep.pass.as_mut().filter(|pass| pass.start_sequence <= applied) {
+            pass.refundable_row_count = MAX_REFUNDED_ROWS_PER_TICK;
             pass.raise_budget(match context.disk_fullness {
                 DiskFullness::Available => SCANNED_ROWS_PER_TICK,
                 _ => FULL_DISK_SCANNED_ROWS_PER_TICK,
@@ -146,7 +159,10 @@ impl ObjectMachine {
         if let Some(time_ms) = step.oldest_kept_ms {
             lower_bound(&mut pass.oldest_ms, time_ms);
         }
-        pass.raise_budget(step.unused_row_count);
+        let refunded_count =
+            (SCANNED_ROWS_PER_WRITTEN_ROW * step.expired_keys.len()).min(pass.refundable_row_count);
+        pass.refundable_row_count -= refunded_count;
+        pass.raise_budget(step.unused_row_count + refunded_count);
         pass.cursor = step.cursor;
         if pass.cursor.is_some() {
             pass.start_step(context, self.clock.time.horizon_ms);

@@ -4,8 +4,8 @@ use zonemeta_protocol::limits::{
     MAX_FILTERED_LOCATION_COUNT, MAX_KEY_BYTES, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, validate_range,
 };
 use zonemeta_protocol::{
-    BucketId, Error, KeyQuery, Mutation, Position, Rejection, ScanKind, ScanRequest, ShardRequest, Uuid,
-    decode_key,
+    BucketId, BulkScan, BulkScanKind, Error, KeyQuery, Mutation, Position, Rejection, ScanKind, ScanRequest,
+    ShardRequest, Uuid, decode_key,
 };
 
 use crate::lookup::KeyWrite;
@@ -46,6 +46,7 @@ fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
         ShardRequest::EnterEpoch { .. } => return Ok(()),
         ShardRequest::SetRetention(request) => return request.policy.periods.validate(),
         ShardRequest::Scan(scan) => return validate_scan(scan),
+        ShardRequest::BulkScan(scan) => return validate_bulk_scan(scan),
         ShardRequest::SetBucketState { layout, .. } => {
             return validate_range("stripe_count", layout.stripe_count, 1, MAX_STRIPE_COUNT);
         }
@@ -114,6 +115,19 @@ fn validate_scan(scan: &ScanRequest) -> Result<(), Error> {
     if (start_slot, start_bucket_id) != (end_slot, end_bucket_id) || start_key >= end_key {
         let message = format!("range is {:?}; expected a nonempty range within one stripe", scan.range);
         return Err(Error::invalid_argument(message));
+    }
+    Ok(())
+}
+
+fn validate_bulk_scan(scan: &BulkScan) -> Result<(), Error> {
+    validate_range("max_rows", scan.max_rows, 1, MAX_PAGE_ENTRIES)?;
+    if let BulkScanKind::Objects(filter) = &scan.kind {
+        filter.validate()?;
+    }
+    let (_, _, start_key) = split_position("range.start", &scan.range.start)?;
+    validate_range("range.start key length in bytes", start_key.len(), 0, MAX_BOUND_BYTES)?;
+    if !scan.range.end.is_valid_boundary() || scan.range.start >= scan.range.end {
+        return Err(Error::invalid_argument("range.end is invalid; expected a boundary above range.start"));
     }
     Ok(())
 }

@@ -55,7 +55,7 @@ pub(crate) fn read_record_or_marker(
     }
 }
 
-fn read_latest_row(reader: &dyn RowReader, position: &Position) -> StorageResult<Option<Bytes>> {
+pub(crate) fn read_latest_row(reader: &dyn RowReader, position: &Position) -> StorageResult<Option<Bytes>> {
     match reader.get(&rows::encode_position_key(RECORD_FAMILY, position))? {
         None => Ok(rows::read_newest_versions(reader, position, 1)?.pop()),
         record => Ok(record),

@@ -70,6 +70,7 @@ impl ShardRequest {
     pub(crate) fn get_access(&self) -> Access {
         match self {
             ShardRequest::Get { .. } | ShardRequest::Scan(_) | ShardRequest::Query { .. } => Access::Read,
+            ShardRequest::BulkScan(_) => Access::Read,
             ShardRequest::GetOutcome { .. } | ShardRequest::AcknowledgeGarbage { .. } => Access::Write,
             ShardRequest::Bucket(request) if request.command == crate::BucketCommand::GetSettings => {
                 Access::Read

@@ -230,4 +230,6 @@ pub enum ControlResponse {
     Epoch(Option<crate::EpochStatus>),
     Hold(crate::HoldResponse),
     Changes(crate::CatalogChanges),
+    /// Of current and deleted buckets. An unknown ID is omitted.
+    Names(Vec<(BucketId, String)>),
 }

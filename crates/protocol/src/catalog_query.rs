@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogEntry, ControlRequest};
+use crate::codec::deserialize_truncated;
+use crate::limits::MAX_PAGE_ENTRIES;
+use crate::{BucketId, CatalogEntry, ControlRequest};
 
 /// The node answers from its copy, once that includes the result of a controller read that began after the query
 /// arrived. One such read serves all of its waiting queries.
@@ -15,6 +17,11 @@ pub enum CatalogQuery {
     ListBuckets { start_after: String, max_count: u32 },
     /// Returns `Changes`. For the other nodes of the receiver's group.
     Sync(CatalogSync),
+    /// Returns `Names`. An ID never changes its name, so a node that knows them all answers without the controller.
+    FindNames {
+        #[serde(deserialize_with = "deserialize_truncated::<{ MAX_PAGE_ENTRIES as usize }, _, _>")]
+        bucket_ids: Vec<BucketId>,
+    },
 }
 
 impl CatalogQuery {
@@ -25,7 +32,7 @@ impl CatalogQuery {
             CatalogQuery::ListBuckets { start_after, .. } => {
                 Some(ControlRequest::ListBuckets { start_after })
             }
-            CatalogQuery::Sync(_) => None,
+            CatalogQuery::Sync(_) | CatalogQuery::FindNames { .. } => None,
         }
     }
 }

@@ -149,6 +149,7 @@ impl Reply {
             Reply::Scan(scan) => {
                 sum_sizes(&scan.entries, |entry| entry.get_key().len() + entry.estimate_content_bytes())
             }
+            Reply::BulkPage(page) => page.rows.iter().map(crate::BulkRow::estimate_size_bytes).sum(),
             Reply::Parts(Some(page)) => {
                 sum_sizes(&page.parts, |part| estimate_location_bytes(&part.locations))
             }

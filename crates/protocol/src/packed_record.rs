@@ -242,6 +242,23 @@ impl<'a> PackedRecord<'a> {
         input.take_locations(shape)
     }
 
+    /// Passes the volume of each location to `visit`. Uniform locations need no allocation.
+    #[inline]
+    pub fn visit_volume_ids(&self, mut visit: impl FnMut(u64)) -> Result<(), DecodeError> {
+        let Some((shape, mut input)) = self.content else { return Ok(()) };
+        input.take_field::<u64>()?;
+        input.take_bytes(shape.checksum_length)?;
+        let LocationShape::Uniform { count, volume_width, blob_length } = shape.locations else {
+            input.take_locations(shape)?.iter().for_each(|location| visit(location.volume_id));
+            return Ok(());
+        };
+        for _ in 0..count {
+            visit(input.take_integer(volume_width)?);
+            input.take_bytes(blob_length.into())?;
+        }
+        Ok(())
+    }
+
     pub fn decode_content(&self) -> Result<ObjectContent, DecodeError> {
         let Some((shape, mut input)) = self.content else { return Ok(ObjectContent::default()) };
         let (size, checksum) = input.take_size_and_checksum(shape)?;

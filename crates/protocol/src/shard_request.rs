@@ -165,6 +165,8 @@ pub enum ShardRequest {
     },
     /// Returns `Done`.
     SetRetention(Box<crate::SetRetention>),
+    /// Returns `BulkPage`.
+    BulkScan(Box<crate::BulkScan>),
 }
 
 impl ShardRequest {
@@ -181,6 +183,7 @@ impl ShardRequest {
             | ShardRequest::SetBucketState { position, .. } => Some(position),
             ShardRequest::SetRetention(request) => Some(&request.position),
             ShardRequest::Scan(scan) => Some(&scan.range.start),
+            ShardRequest::BulkScan(scan) => Some(&scan.range.start),
             ShardRequest::Bucket(request) => Some(&request.position),
             ShardRequest::Reconcile(reconciliation) => Some(&reconciliation.position),
             ShardRequest::Control(_) | ShardRequest::StartVerification | ShardRequest::Reconfigure(_) => None,

@@ -38,6 +38,7 @@ pub enum Feature {
     SafeEdits,
     /// `update_bucket`, and the descriptors in a reconciliation.
     BucketSettings,
+    BulkScans,
     RecoveryEpochs,
     /// A fence raises the version of the node that stores it.
     RecoveryFences,

@@ -62,6 +62,8 @@ impl HotPath for Result<Reply, Rejection> {
         match self {
             Ok(Executed(result)) => (**result).as_ref().map_or(true, Output::is_on_hot_path),
             Ok(Record(_) | Outcome(_) | Scan(_) | Parts(_) | Locations(_) | Done | Pong) => true,
+            // Like `Output::Scan`, it answers only a request that version 6 lacks.
+            Ok(BulkPage(_)) => true,
             Ok(Map(_) | CachedBucket(_) | Proxy) | Err(_) => true,
             _ => false,
         }
@@ -73,7 +75,10 @@ impl HotPath for Output {
     fn is_on_hot_path(&self) -> bool {
         use Output::*;
         matches!(self, Done | Written(_) | Revised(_) | Imported(_) | UploadWritten(_) | Outcome(_))
-            || matches!(self, Record(_) | Page(_) | Versions(_) | Uploads(_) | Parts(_) | Garbage(_))
+            || matches!(
+                self,
+                Record(_) | Page(_) | Versions(_) | Uploads(_) | Parts(_) | Garbage(_) | Scan(_)
+            )
     }
 }
 

@@ -206,6 +206,7 @@ pub enum Reply {
     EmptyDisk(crate::DiskId),
     RecoveryState(Box<crate::RecoveryState>),
     DeleteMarker(Box<crate::ObjectVersion>),
+    BulkPage(Box<crate::BulkPage>),
 }
 
 /// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not

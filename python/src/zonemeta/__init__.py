@@ -2,7 +2,7 @@
 
 from zonemeta.client import Client, generate_request_id
 from zonemeta.errors import Error, NoSuchBucket, NoSuchKey, OutcomeUnknown, PreconditionFailed, RetryLater
-from zonemeta.types import Delete, Get, Location, Outcome, PartReference, Put, Record, UpdateMetadata, Written
+from zonemeta.types import Delete, Get, Location, Outcome, PartReference, Put, Record, Relocate, UpdateMetadata, Written
 
 __all__ = [
     "Client",
@@ -18,6 +18,7 @@ __all__ = [
     "PreconditionFailed",
     "Put",
     "Record",
+    "Relocate",
     "RetryLater",
     "UpdateMetadata",
     "Written",

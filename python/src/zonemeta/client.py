@@ -4,6 +4,7 @@ import os
 import time
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from datetime import datetime
 from typing import Any, Self, TypedDict, TypeVar, Unpack
 
 import msgspec
@@ -186,6 +187,10 @@ class Client:
         writes = [_build_write(msgspec.structs.asdict(delete)) for delete in requests]
         return self._execute_batch("batch_delete_objects", writes, types.Deleted)
 
+    def batch_relocate_objects(self, requests: Iterable[types.Relocate]) -> list[types.Revised | Error]:
+        writes = [_build_write(msgspec.structs.asdict(relocation)) for relocation in requests]
+        return self._execute_batch("batch_relocate_objects", writes, types.Revised)
+
     def batch_update_metadata(self, requests: Iterable[types.UpdateMetadata]) -> list[types.Revised | Error]:
         writes = [_build_write(msgspec.structs.asdict(update)) for update in requests]
         return self._execute_batch("batch_update_metadata", writes, types.Revised)
@@ -259,8 +264,31 @@ class Client:
                 return
             fields["start_after_part_number"] = page.parts[-1].part_number
 
-    def paginate_garbage(self, bucket: str, *, min_age_ms: int | None = None) -> Iterator[types.GarbagePage]:
-        return self._paginate_listing("list_garbage", types.GarbagePage, bucket=bucket, min_age_ms=min_age_ms)
+    def list_partitions(self, bucket: str | None = None, *, max_count: int) -> list[str]:
+        """Returns up to `max_count` disjoint partitions that cover `bucket`, or all buckets."""
+        result = self._execute_read("list_partitions", types.PartitionList, bucket=bucket, max_count=max_count)
+        return result.partitions
+
+    def scan_objects(
+        self, partition: str, *, volume_ids: Sequence[int] | None = None, continuation_token: str | None = None
+    ) -> Iterator[types.ScanPage]:
+        fields = {"partition": partition, "volume_ids": volume_ids, "continuation_token": continuation_token}
+        return self._paginate_listing("scan_objects", types.ScanPage, **fields)
+
+    def find_volume_references(
+        self, partition: str, volume_ids: Sequence[int], *, sealed_at: datetime, continuation_token: str | None = None
+    ) -> Iterator[types.ScanPage]:
+        """Also returns all unacknowledged garbage. Fails until the request IDs up to `sealed_at` have expired."""
+        fields = {"volume_ids": volume_ids, "sealed_at": sealed_at, "continuation_token": continuation_token}
+        return self._paginate_listing("find_volume_references", types.ScanPage, partition=partition, **fields)
+
+    def paginate_garbage(
+        self, bucket: str | None = None, *, partition: str | None = None, min_age_ms: int | None = None
+    ) -> Iterator[types.GarbagePage]:
+        """Takes either `bucket` or `partition`."""
+        # A node of 0.3.0 refuses the field even if it is null.
+        fields = {} if partition is None else {"partition": partition}
+        return self._paginate_listing("list_garbage", types.GarbagePage, bucket=bucket, min_age_ms=min_age_ms, **fields)
 
     def acknowledge_garbage(self, bucket: str, garbage_ids: Iterable[str]) -> None:
         self._execute_idempotent_write("acknowledge_garbage", dict, bucket=bucket, garbage_ids=list(garbage_ids))

@@ -43,6 +43,15 @@ class Delete(Struct, omit_defaults=True):
     if_latest_version: int | None = None
 
 
+class Relocate(Struct, omit_defaults=True):
+    bucket: str
+    key: str
+    if_revision: int
+    locations: Sequence[Location]
+    version: int | None = None
+    request_id: str | None = None
+
+
 class UpdateMetadata(Struct, omit_defaults=True):
     bucket: str
     key: str
@@ -133,10 +142,36 @@ class Part(PartReference):
     locations: list[Location]
 
 
+class ScanEntry(Struct):
+    """A version, a part, or with `is_garbage` only locations."""
+
+    bucket: str
+    key: str
+    is_latest: bool
+    is_delete_marker: bool
+    size: int
+    checksum: str
+    locations: list[Location]
+    metadata: dict[str, str]
+    version: int | None = None
+    revision: int | None = None
+    modified_at: datetime | None = None
+    upload_id: int | None = None
+    part_number: int | None = None
+    is_garbage: bool = False
+
+
+class PartitionList(Struct):
+    partitions: list[str]
+
+
 class GarbageEntry(Struct):
+    """Has `bucket` only in the listing of a partition."""
+
     garbage_id: str
     key: str
     locations: list[Location]
+    bucket: str | None = None
 
 
 class Page(Struct, kw_only=True):
@@ -151,6 +186,11 @@ class ObjectPage(Page):
 class VersionPage(Page):
     versions: list[ObjectVersion]
     common_prefixes: list[str]
+
+
+class ScanPage(Page):
+    entries: list[ScanEntry]
+    scanned_count: int
 
 
 class UploadPage(Page):

@@ -10,6 +10,7 @@ fn build_locations(volume_id: u64) -> Vec<Location> {
 fn build_entry(volume_id: u64) -> GarbageEntry {
     GarbageEntry {
         garbage_id: volume_id.to_string(),
+        bucket: None,
         key: "key".into(),
         locations: build_locations(volume_id),
     }

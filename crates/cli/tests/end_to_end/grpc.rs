@@ -115,6 +115,23 @@ async fn serve_objects_versions_and_garbage() {
     )
     .unwrap();
 
+    let request =
+        RelocateObjectRequest { bucket: bucket.into(), locations: build_locations(3), ..Default::default() };
+    let list = call_method!(
+        client.list_partitions(ListPartitionsRequest { bucket: bucket.to_owned(), max_count: 1000u64 })
+    );
+    let mut requests = Vec::new();
+    for partition in list.unwrap().partitions {
+        let page =
+            call_method!(client.scan_objects(ScanObjectsRequest { partition: partition, volume_ids: [2] }));
+        for ScanEntry { key, revision, .. } in page.unwrap().entries {
+            requests.push(RelocateObjectRequest { key, if_revision: revision.unwrap(), ..request.clone() });
+        }
+    }
+    let batch =
+        call_method!(client.batch_relocate_objects(BatchRelocateRequest { requests: requests })).unwrap();
+    assert!(matches!(&batch.results[..], [BatchResult { result: Some(batch_result::Result::Relocated(_)) }]));
+
     call_method!(client.delete_object(DeleteObjectRequest { bucket: bucket, key: key })).unwrap();
     let modified_at = prost_types::Timestamp { seconds: 1_600_000_000, nanos: 123_000_000 };
     let imported = call_method!(client.import_object(ImportObjectRequest {
@@ -254,6 +271,7 @@ async fn serve_uploads_and_batches() {
     let describe_result = |result: BatchResult| match result.result.unwrap() {
         batch_result::Result::MetadataUpdated(_) => "updated".to_owned(),
         batch_result::Result::Record(record) => format!("size {}", record.size),
+        batch_result::Result::Relocated(_) => "relocated".to_owned(),
         batch_result::Result::Written(_) => "written".to_owned(),
         batch_result::Result::Error(error) => error.code,
     };

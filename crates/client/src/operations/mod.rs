@@ -5,6 +5,7 @@ mod garbage;
 mod holds;
 mod listings;
 mod objects;
+mod partitions;
 mod uploads;
 
 pub use self::listings::Paginator;

@@ -53,7 +53,7 @@ impl CallRequest {
     pub(super) fn may_be_long_read(&self) -> bool {
         self.find_catalog_query().is_some()
             || matches!(self, CallRequest::Shard(_, request) | CallRequest::Positioned(request)
-            if matches!(request, ShardRequest::Scan(_) | ShardRequest::Query { .. }))
+            if matches!(request, ShardRequest::Scan(_) | ShardRequest::BulkScan(_) | ShardRequest::Query { .. }))
     }
 
     /// Returns 0 for a request that names no bucket.

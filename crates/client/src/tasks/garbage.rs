@@ -1,42 +1,20 @@
 //! Lists and acknowledges garbage, in a name's deleted buckets and then in its current one.
-//!
-//! A recreated bucket can reference the garbage of a deleted one, as it does after a restore. Each entry of a
-//! deleted bucket is therefore filtered by its key's shard in every later bucket of the name.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-
-use zonemeta_protocol::limits::{
-    MAX_FILTERED_LOCATION_COUNT, MAX_PAGE_ENTRIES, MAX_REQUEST_CONTENT_BYTES, validate_key,
-};
+use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, validate_key};
 use zonemeta_protocol::{
-    BucketId, BucketLayout, CatalogEntry, Error, ErrorCode, GarbageEntry, GarbagePage, KeyQuery, ListEntry,
-    ListGarbage, ListObjects, Location, Output, Position, Reply, ScanKind, ShardRequest, Uuid, codec,
-    decode_key, estimate_location_bytes,
+    BucketId, BucketLayout, CatalogEntry, Error, ErrorCode, GarbagePage, ListGarbage, ListObjects, Output,
+    Position, Reply, ScanKind, ShardRequest, Uuid, decode_key,
 };
 
 use super::context::Context;
 use super::event::{Event, Step};
-use super::outcome_search::CALL_OVERHEAD_BYTES;
+use super::garbage_filter::GarbageFilter;
 use super::scan_sender::ScanSender;
 use crate::errors::{build_no_such_bucket, build_outcome_unknown, build_protocol_error};
 use crate::keys::Source;
+use crate::listing::ListingMerge;
 use crate::listing::token::{decode_checked, describe_invalid_token, encode_checked, encode_token};
-use crate::listing::{ListingMerge, MAX_PAGE_CONTENT_BYTES};
 use crate::routing::call::{CallRequest, Failure};
-
-/// Shortens the pages of a name with many deleted buckets.
-const MAX_FILTER_CALL_COUNT: u32 = 4000;
-/// An entry goes to several later buckets at once, as long as its copies take no more memory than this.
-const MAX_FILTER_WINDOW_BYTES: usize = 64 << 10;
-/// Each listing has this much for its filter calls, as a part of its operation's estimated size.
-const OWN_FILTER_BYTES: usize = 256 << 10;
-/// The listings of one client share this much more.
-const MAX_SHARED_FILTER_BYTES: usize = 8 << 20;
-/// The low bits of a filter's tag are the index of its layout, and the others that of its entry.
-const LAYOUT_INDEX_BITS: u32 = 16;
-/// The result of such a call is ignored: a later listing repeats it.
-const ACKNOWLEDGEMENT_TAG: u32 = u32::MAX;
 
 /// Where a page starts.
 #[derive(Default)]
@@ -64,7 +42,7 @@ impl Cursor {
 const TOKEN_DOMAIN: &str = "Garbage";
 
 /// The checksum covers the bucket name, so an ID routes its acknowledgement without the catalog.
-fn encode_garbage_id(bucket: &str, position: &Position, uuid: Uuid) -> String {
+pub(super) fn encode_garbage_id(bucket: &str, position: &Position, uuid: Uuid) -> String {
     encode_checked(&[&position.0[..], uuid.as_bytes()].concat(), bucket)
 }
 
@@ -80,46 +58,25 @@ pub(crate) fn validate_garbage_token(request: &ListGarbage) -> Result<(), Error>
     Cursor::decode(request.continuation_token.as_deref()).map(drop)
 }
 
+/// Returns the buckets of a name from `min_bucket_id` on, oldest first.
+pub(super) fn list_layouts(entry: &CatalogEntry, min_bucket_id: BucketId) -> Vec<BucketLayout> {
+    let layouts = entry.deleted.iter().chain(&entry.current).map(|bucket| bucket.layout);
+    layouts.filter(|layout| layout.bucket_id >= min_bucket_id).collect()
+}
+
 pub(crate) struct ListGarbageTask {
     request: ListGarbage,
     /// The bucket of this page, and then the later ones.
     layouts: Vec<BucketLayout>,
     phase: Phase,
     scans: ScanSender,
-    /// The limit of the outstanding calls of one entry.
-    max_calls_per_entry: usize,
-    /// The client's total of shared bytes, and the part of it that this task holds until it is dropped.
-    reservation: Option<(Arc<AtomicUsize>, usize)>,
-}
-
-impl Drop for ListGarbageTask {
-    fn drop(&mut self) {
-        if let Some((total_bytes, reserved_bytes)) = &self.reservation {
-            total_bytes.fetch_sub(*reserved_bytes, Ordering::Relaxed);
-        }
-    }
 }
 
 enum Phase {
     ReadingCatalog,
     Scanning(ListingMerge),
-    Filtering { entries: Vec<FilteredEntry>, unanswered_count: usize, next_cursor: Option<Cursor> },
-}
-
-#[derive(Default)]
-struct FilteredEntry {
-    key: String,
-    uuid: Uuid,
-    locations: Vec<Location>,
-    /// Of the locations that the latest filter returned.
-    size_bytes: usize,
-    /// The index of the layout that returned `remainder`, or else of the last one that the entry was sent to.
-    layout_index: usize,
-    /// The result of the earliest layout among the outstanding calls that has changed `locations`.
-    remainder: Option<Vec<Location>>,
-    unanswered_count: usize,
-    /// Whether the entry is to be neither listed nor acknowledged.
-    is_withheld: bool,
+    /// Also has the start of what follows the scanned entries.
+    Filtering(GarbageFilter, Option<Vec<u8>>),
 }
 
 impl ListGarbageTask {
@@ -129,218 +86,70 @@ impl ListGarbageTask {
             layouts: Vec::new(),
             phase: Phase::ReadingCatalog,
             scans: ScanSender::default(),
-            max_calls_per_entry: 0,
-            reservation: None,
         }
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
         match (event, &mut self.phase) {
-            (Event::Catalog { entry, .. }, _) => self.phase = self.plan_page(&entry)?,
+            (Event::Catalog { entry, .. }, _) => match self.plan_page(&entry)? {
+                Some(merge) => self.phase = Phase::Scanning(merge),
+                // The remaining buckets were purged since the previous page.
+                None if self.request.continuation_token.is_some() => {
+                    return Ok(Some(Output::Garbage(GarbagePage::default())));
+                }
+                None => return Err(build_no_such_bucket(&self.request.bucket)),
+            },
             (Event::CallFinished { tag, result }, Phase::Scanning(merge)) => {
                 self.scans.handle_result(merge, tag, result)?
             }
-            (Event::CallFinished { tag, result }, Phase::Filtering { entries, unanswered_count, .. }) => {
-                *unanswered_count -= 1;
-                // Any other call is an acknowledgement, or its entry was left to the next page.
-                let (index, layout_index) = ((tag >> LAYOUT_INDEX_BITS) as usize, usize::from(tag as u16));
-                if index < entries.len() {
-                    self.handle_filtered_entry(
-                        context,
-                        index,
-                        layout_index,
-                        result.reply.map_err(Failure::into_error)?,
-                    )?;
-                }
+            (Event::CallFinished { tag, result }, Phase::Filtering(filter, _)) => {
+                filter.handle_result(context, tag, result)?
             }
             (Event::DelayElapsed, _) => {}
             // A deleted bucket's shards still answer, so nothing would reveal a stale cached entry.
             _ => context.read_catalog(&self.request.bucket, Source::Controller),
         }
-        self.advance_scans(context)?;
+        if let Phase::Scanning(merge) = &mut self.phase {
+            self.scans.start_scans(context, merge)?;
+            if let Some((entries, next_start)) = merge.take_entries() {
+                let filter =
+                    GarbageFilter::start(context, self.layouts.clone(), self.request.min_age_ms, entries);
+                self.phase = Phase::Filtering(filter, next_start);
+            }
+        }
         Ok(self.take_page().map(Output::Garbage))
     }
 
-    fn plan_page(&mut self, entry: &CatalogEntry) -> Result<Phase, Error> {
-        let ListGarbage { bucket, min_age_ms, max_entries, continuation_token } = &self.request;
+    /// Returns `None` if the name has no bucket at or after the cursor.
+    fn plan_page(&mut self, entry: &CatalogEntry) -> Result<Option<ListingMerge>, Error> {
+        let ListGarbage { min_age_ms, max_entries, continuation_token, .. } = &self.request;
         let cursor = Cursor::decode(continuation_token.as_deref())?;
-        let layouts = entry.deleted.iter().chain(&entry.current).map(|bucket| bucket.layout);
-        self.layouts = layouts.filter(|layout| layout.bucket_id >= cursor.bucket_id).collect();
-        let Some(&layout) = self.layouts.first() else {
-            // With a token, the remaining buckets were purged since the previous page.
-            let empty_page = Phase::Filtering { entries: Vec::new(), unanswered_count: 0, next_cursor: None };
-            return continuation_token
-                .as_ref()
-                .map(|_| empty_page)
-                .ok_or_else(|| build_no_such_bucket(bucket));
-        };
+        self.layouts = list_layouts(entry, cursor.bucket_id);
+        let Some(&layout) = self.layouts.first() else { return Ok(None) };
         let start = if layout.bucket_id == cursor.bucket_id { cursor.start } else { Vec::new() };
-        let entry_limit = (MAX_FILTER_CALL_COUNT / self.layouts.len() as u32).clamp(1, MAX_PAGE_ENTRIES);
         let listing = ListObjects {
-            max_keys: Some(max_entries.unwrap_or(MAX_PAGE_ENTRIES).min(entry_limit)),
+            max_keys: Some(
+                max_entries
+                    .unwrap_or(MAX_PAGE_ENTRIES)
+                    .min(GarbageFilter::compute_entry_limit(&self.layouts)),
+            ),
             continuation_token: Some(encode_token(&start)),
             ..ListObjects::default()
         };
-        let kind = ScanKind::Garbage { min_age_ms: *min_age_ms };
-        ListingMerge::with_kind(layout, &listing, kind, None).map(Phase::Scanning)
+        ListingMerge::with_kind(layout, &listing, ScanKind::Garbage { min_age_ms: *min_age_ms }, None)
+            .map(Some)
     }
 
-    fn advance_scans(&mut self, context: &mut Context) -> Result<(), Error> {
-        let Phase::Scanning(merge) = &mut self.phase else { return Ok(()) };
-        self.scans.start_scans(context, merge)?;
-        let Some((entries, next_start)) = merge.take_entries() else { return Ok(()) };
-        let entries: Vec<_> = entries
-            .into_iter()
-            .filter_map(|entry| {
-                let ListEntry::Garbage { key, uuid, locations } = entry else { return None };
-                Some(FilteredEntry { key, uuid, locations, ..FilteredEntry::default() })
-            })
-            .collect();
-        let next_cursor = match next_start {
+    fn take_page(&mut self) -> Option<GarbagePage> {
+        let Phase::Filtering(filter, scan_end) = &mut self.phase else { return None };
+        let (entries, _) = filter.take_entries(&self.request.bucket)?;
+        let next_cursor = match filter.next_start.take().or(scan_end.take()) {
             Some(start) => Some(Cursor { bucket_id: self.layouts[0].bucket_id, start }),
             None => {
                 self.layouts.get(1).map(|layout| Cursor { bucket_id: layout.bucket_id, start: Vec::new() })
             }
         };
-        let entry_count = self.reserve_filter_memory(context, &entries);
-        self.phase = Phase::Filtering { entries, unanswered_count: 0, next_cursor };
-        self.truncate_page(entry_count);
-        (0..entry_count).for_each(|index| self.advance_entry(context, index));
-        Ok(())
-    }
-
-    /// Returns how many of `entries` the reserved memory covers, which always includes the first.
-    fn reserve_filter_memory(&mut self, context: &Context, entries: &[FilteredEntry]) -> usize {
-        let total_bytes = Arc::clone(&context.buckets.filter_bytes);
-        let max_bytes = OWN_FILTER_BYTES + MAX_SHARED_FILTER_BYTES - total_bytes.load(Ordering::Relaxed);
-        let call_count =
-            (self.layouts.len() - 1).min((max_bytes - MAX_FILTER_WINDOW_BYTES) / CALL_OVERHEAD_BYTES);
-        let (mut entry_count, mut used_bytes) = (0, 0);
-        for entry in entries {
-            let entry_bytes = match estimate_location_bytes(&entry.locations) {
-                // Its only call is the acknowledgement.
-                0 => CALL_OVERHEAD_BYTES,
-                bytes => {
-                    call_count * CALL_OVERHEAD_BYTES
-                        + (call_count * bytes).min(bytes.max(MAX_FILTER_WINDOW_BYTES))
-                }
-            };
-            if entry_count > 0 && used_bytes + entry_bytes > max_bytes {
-                break;
-            }
-            entry_count += 1;
-            used_bytes += entry_bytes;
-        }
-        let reserved_bytes = used_bytes.min(max_bytes).saturating_sub(OWN_FILTER_BYTES);
-        total_bytes.fetch_add(reserved_bytes, Ordering::Relaxed);
-        (self.max_calls_per_entry, self.reservation) = (call_count, Some((total_bytes, reserved_bytes)));
-        entry_count
-    }
-
-    /// Leaves the entries from index `entry_count` on to the next page.
-    fn truncate_page(&mut self, entry_count: usize) {
-        if let Phase::Filtering { entries, next_cursor, .. } = &mut self.phase
-            && let Some(FilteredEntry { key, uuid, .. }) = entries.drain(entry_count..).next()
-        {
-            let start = ListEntry::Garbage { key, uuid, locations: Vec::new() }.build_start();
-            *next_cursor = Some(Cursor { bucket_id: self.layouts[0].bucket_id, start });
-        }
-    }
-
-    /// Filtering can divide locations, so it may shorten the page.
-    fn handle_filtered_entry(
-        &mut self,
-        context: &mut Context,
-        index: usize,
-        layout_index: usize,
-        reply: Reply,
-    ) -> Result<(), Error> {
-        let Phase::Filtering { entries, .. } = &mut self.phase else { return Ok(()) };
-        let entry = &mut entries[index];
-        match reply {
-            Reply::Locations(locations)
-                if layout_index <= entry.layout_index && locations != entry.locations =>
-            {
-                (entry.layout_index, entry.remainder) = (layout_index, Some(locations))
-            }
-            Reply::Locations(_) => {}
-            Reply::Done => entry.is_withheld = true,
-            _ => return Err(build_protocol_error("Locations")),
-        }
-        entry.unanswered_count -= 1;
-        if entry.unanswered_count > 0 {
-            return Ok(());
-        } else if entry.is_withheld {
-            entry.locations.clear();
-            return Ok(());
-        } else if let Some(remainder) = entry.remainder.take() {
-            entry.locations = remainder;
-        }
-        entry.size_bytes = estimate_location_bytes(&entry.locations);
-        let mut size_bytes = 0;
-        let last_index = entries.iter().position(|entry| {
-            size_bytes += entry.size_bytes;
-            size_bytes >= MAX_PAGE_CONTENT_BYTES
-        });
-        let entry_count = last_index.map_or(entries.len(), |index| index + 1);
-        self.truncate_page(entry_count);
-        if index < entry_count {
-            self.advance_entry(context, index);
-        }
-        Ok(())
-    }
-
-    /// Sends an entry to the next buckets. No collector sees an empty entry, so this task acknowledges it.
-    fn advance_entry(&mut self, context: &mut Context, index: usize) {
-        let Phase::Filtering { entries, unanswered_count, .. } = &mut self.phase else { return };
-        let entry = &mut entries[index];
-        if entry.locations.is_empty() {
-            let position = self.layouts[0].locate_key(&entry.key);
-            let request = ShardRequest::AcknowledgeGarbage { position, uuid: entry.uuid };
-            *unanswered_count += 1;
-            return context.start_call(ACKNOWLEDGEMENT_TAG, CallRequest::Positioned(request));
-        }
-        if entry.layout_index + 1 < self.layouts.len()
-            && (entry.locations.len() > MAX_FILTERED_LOCATION_COUNT
-                || codec::encode(&entry.locations).len() > MAX_REQUEST_CONTENT_BYTES)
-        {
-            // The entry waits until fewer references divide it.
-            return entry.locations.clear();
-        }
-        let call_count = (MAX_FILTER_WINDOW_BYTES / estimate_location_bytes(&entry.locations))
-            .max(1)
-            .min(self.max_calls_per_entry);
-        for (layout_index, layout) in
-            self.layouts.iter().enumerate().skip(entry.layout_index + 1).take(call_count)
-        {
-            let query = KeyQuery::FilterGarbage {
-                locations: entry.locations.clone(),
-                min_age_ms: self.request.min_age_ms,
-            };
-            let request = ShardRequest::Query { position: layout.locate_key(&entry.key), query };
-            context.start_call(
-                (index << LAYOUT_INDEX_BITS | layout_index) as u32,
-                CallRequest::Positioned(request),
-            );
-            entry.layout_index = layout_index;
-            entry.unanswered_count += 1;
-            *unanswered_count += 1;
-        }
-    }
-
-    fn take_page(&mut self) -> Option<GarbagePage> {
-        let Phase::Filtering { entries, unanswered_count: 0, next_cursor } = &mut self.phase else {
-            return None;
-        };
-        let entries = entries.drain(..).filter(|entry| !entry.locations.is_empty()).map(|entry| {
-            let position = self.layouts[0].locate_key(&entry.key);
-            let garbage_id = encode_garbage_id(&self.request.bucket, &position, entry.uuid);
-            GarbageEntry { garbage_id, key: entry.key, locations: entry.locations }
-        });
-        Some(GarbagePage {
-            entries: entries.collect(),
-            next_continuation_token: next_cursor.as_ref().map(Cursor::encode),
-        })
+        Some(GarbagePage { entries, next_continuation_token: next_cursor.as_ref().map(Cursor::encode) })
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod broadcast;
 mod bucket_list;
+mod bucket_names;
 mod bucket_summary;
 mod bucket_update;
 mod call;
@@ -12,11 +13,15 @@ mod deletion;
 pub(crate) mod event;
 mod forward;
 pub(crate) mod garbage;
+mod garbage_filter;
 mod holds;
 mod list;
 mod locate;
 pub(crate) mod object;
+pub(crate) mod object_scan;
 mod outcome_search;
+pub(crate) mod partition_garbage;
+mod partitions;
 mod ping;
 mod purge;
 mod replica_status_query;

@@ -21,6 +21,9 @@ use super::holds::HoldTask;
 use super::list::ListTask;
 use super::locate::LocateTask;
 use super::object::ObjectTask;
+use super::object_scan::ObjectScanTask;
+use super::partition_garbage::PartitionGarbageTask;
+use super::partitions::ListPartitionsTask;
 use super::ping::PingTask;
 use super::purge::PurgeTask;
 use super::split::SplitTask;
@@ -34,6 +37,9 @@ pub(crate) enum Task {
     Forward(Box<Operation>),
     Object(ObjectTask),
     List(Box<ListTask>),
+    ListPartitions(ListPartitionsTask),
+    ObjectScan(Box<ObjectScanTask>),
+    PartitionGarbage(Box<PartitionGarbageTask>),
     ListGarbage(Box<ListGarbageTask>),
     Acknowledge(AcknowledgeTask),
     Hold(HoldTask),
@@ -126,6 +132,13 @@ impl Task {
                 let suffix = start_after_version.map(KeySuffix::from_version);
                 Task::List(Box::new(ListTask::new(listing, ScanKind::Versions { include_content }, suffix)))
             }
+            Operation::ListPartitions { bucket, max_count } => {
+                Task::ListPartitions(ListPartitionsTask { bucket, max_count })
+            }
+            Operation::ScanObjects(request) => Task::ObjectScan(Box::new(ObjectScanTask::new(request))),
+            Operation::ListPartitionGarbage(request) => {
+                Task::PartitionGarbage(Box::new(PartitionGarbageTask::new(request)))
+            }
             Operation::ListUploads(request) => {
                 let ListUploads { listing, start_after_upload_id } = *request;
                 let suffix = start_after_upload_id.map(KeySuffix::Integer);
@@ -176,6 +189,9 @@ impl Task {
             }
             Task::Object(task) => task.handle_event(context, event),
             Task::List(task) => task.handle_event(context, event),
+            Task::ListPartitions(task) => task.handle_event(context, event),
+            Task::ObjectScan(task) => task.handle_event(context, event),
+            Task::PartitionGarbage(task) => task.handle_event(context, event),
             Task::ListGarbage(task) => task.handle_event(context, event),
             Task::Acknowledge(task) => task.handle_event(context, event),
             Task::Hold(task) => task.handle_event(context, event),

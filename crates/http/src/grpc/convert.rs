@@ -72,8 +72,9 @@ convert_values! {
     ShardId => u64: |id| id.0;
     ErrorCode => String: |code| code.as_str().to_owned();
     Option<prost_types::Timestamp> => Timestamp: |time| convert_timestamp(time)?;
-    Timestamp => Option<prost_types::Timestamp>: |Timestamp(time_ms)| {
-        Some(prost_types::Timestamp { seconds: (time_ms / 1000) as i64, nanos: (time_ms % 1000) as i32 * 1_000_000 })
+    Timestamp => Option<prost_types::Timestamp>: |time| Some(time.convert()?);
+    Timestamp => prost_types::Timestamp: |Timestamp(time_ms)| {
+        prost_types::Timestamp { seconds: (time_ms / 1000) as i64, nanos: (time_ms % 1000) as i32 * 1_000_000 }
     };
     () => proto::Empty: |()| proto::Empty {};
 }
@@ -92,7 +93,7 @@ fn convert_timestamp(time: Option<prost_types::Timestamp>) -> Result<Timestamp, 
             nanos: nanos @ 0..1_000_000_000,
         }) => Ok(Timestamp(seconds as u64 * 1000 + nanos as u64 / 1_000_000)),
         _ => Err(Error::invalid_argument(format!(
-            "modified_at is {time:?}; expected a time from 1970 to 9999"
+            "a timestamp is {time:?}; expected a time from 1970 to 9999"
         ))),
     }
 }

@@ -6,6 +6,7 @@ mod garbage;
 mod holds;
 mod listings;
 mod objects;
+pub(crate) mod partitions;
 mod uploads;
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ const FAMILIES: &[&[Endpoint]] = &[
     objects::ENDPOINTS,
     listings::ENDPOINTS,
     uploads::ENDPOINTS,
+    partitions::ENDPOINTS,
     garbage::ENDPOINTS,
     holds::ENDPOINTS,
     buckets::ENDPOINTS,

@@ -25,6 +25,8 @@ define_endpoints! {
     "batch_get_objects"(BatchGetRequest), BatchGetObjects -> BatchResults: Batch { results } => results;
     "batch_put_objects"(BatchPutRequest), BatchPutObjects -> BatchResults: Batch { results } => results;
     "batch_delete_objects"(BatchDeleteRequest), BatchDeleteObjects -> BatchResults: Batch { results } => results;
+    "batch_relocate_objects"(BatchRelocateRequest), BatchRelocateObjects -> BatchResults:
+        Batch { results } => RelocationResults(results);
     "batch_update_metadata"(BatchUpdateMetadataRequest), BatchUpdateMetadata -> BatchResults:
         Batch { results } => results;
 }
@@ -148,7 +150,15 @@ define_request! {
     BatchUpdateMetadataRequest { requests: BatchRequests<UpdateMetadataRequest> } => requests.into_call()?
 }
 
+define_request! { BatchRelocateRequest { requests: BatchRequests<RelocateObjectRequest> } => requests.into_call()? }
+
+/// Each [`Revised`] in these is a relocation, and not a metadata update.
+struct RelocationResults(Vec<BatchResult>);
+
 convert_values! {
+    RelocationResults => proto::BatchResults: |RelocationResults(results)| {
+        proto::BatchResults { results: results.into_iter().map(convert_relocation_result).collect::<Result<_, _>>()? }
+    };
     Vec<String> => Option<Vec<String>>: |names| Some(names);
     Vec<BatchResult> => proto::BatchResults: |results| proto::BatchResults { results: results.convert()? };
     RecordBody => proto::Record: |RecordBody { key, version, revision, content, modified_at, is_delete_marker }| {
@@ -195,4 +205,9 @@ fn convert_batch_result(result: BatchResult) -> Result<proto::batch_result::Resu
         BatchResult::Success(body) => unreachable!("a batch returned {body:?}"),
         BatchResult::Failure(body) => body.error.convert().map(Error),
     }
+}
+
+fn convert_relocation_result(result: BatchResult) -> Result<proto::BatchResult, Error> {
+    let BatchResult::Success(SuccessBody::Revised(revised)) = result else { return result.convert() };
+    Ok(proto::BatchResult { result: Some(proto::batch_result::Result::Relocated(revised.convert()?)) })
 }

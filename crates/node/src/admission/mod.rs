@@ -29,6 +29,7 @@ use self::read_progress::ReadProgress;
 pub(crate) use self::request_queue::{QueueDecision, RequestQueue, estimate_cost};
 pub(crate) use self::window::Sample;
 use self::window::Window;
+use crate::bulk_reads::BulkReads;
 use crate::{ConnectionId, Effect};
 
 /// Mutations hold their budget until they commit. At 10,000 small writes per second this lasts about one
@@ -87,6 +88,7 @@ pub(crate) struct Caller {
     request_id: u64,
     pub charge: Charge,
     pub is_mutation: bool,
+    pub is_bulk_scan: bool,
     received_at: MonotonicTime,
     /// Whether the charge is in the mutation budget, and not in the read budget.
     is_new_mutation: bool,
@@ -105,6 +107,7 @@ pub(crate) struct ReadPermit(Charge, Sample);
 /// Collects a worker's effects, and returns a request's budget with its response.
 pub(crate) struct EffectBuffer {
     pub effects: Vec<Effect>,
+    pub bulk_reads: BulkReads,
     pub read_batch: ReadBatch,
     pub read_progress: ReadProgress,
     /// The time of the worker's current input.
@@ -139,6 +142,7 @@ impl EffectBuffer {
     pub fn new() -> EffectBuffer {
         EffectBuffer {
             effects: Vec::new(),
+            bulk_reads: BulkReads::default(),
             read_batch: ReadBatch::default(),
             read_progress: ReadProgress::default(),
             now: MonotonicTime::default(),
@@ -198,7 +202,9 @@ impl EffectBuffer {
         let is_new_mutation = is_mutation
             && !is_control_traffic(&arrival.request)
             && write_hash.is_none_or(|hash| !self.write_hashes.contains(&hash));
-        let exceeded_limit = if !self.read_jobs.has_capacity(flow) {
+        let exceeded_limit = if !self.read_jobs.has_capacity(flow)
+            || self.bulk_reads.is_full() && matches!(arrival.request, ShardRequest::BulkScan(_))
+        {
             Some(AdmissionLimit::ReadJobs)
         } else if !is_new_mutation {
             (!self.read_bytes.has_capacity(flow, MAX_READ_BYTES)).then_some(AdmissionLimit::ReadBytes)
@@ -219,6 +225,7 @@ impl EffectBuffer {
             received_at: arrival.received_at,
             charge,
             is_mutation,
+            is_bulk_scan: matches!(arrival.request, ShardRequest::BulkScan(_)),
             is_new_mutation,
             write_hash,
         })
@@ -288,6 +295,7 @@ impl EffectBuffer {
 
     pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
         effects.append(&mut self.effects);
+        effects.extend(std::iter::from_fn(|| self.bulk_reads.take_next_job(self.now)).map(Effect::Run));
         self.read_batch.take_due_jobs(self.now, self.request_interval_ms, effects);
         self.response_bytes = 0;
         self.response_charges.drain(..).for_each(|charge| self.read_bytes.release_charge(charge));

@@ -40,6 +40,10 @@ impl Service {
                 long_read_tokens,
                 long_read_token: None,
             };
+            if self.callers.get(&job.read.reply_id).is_some_and(|pending| pending.caller.is_bulk_scan) {
+                effect_buffer.bulk_reads.queue_job(job);
+                continue;
+            }
             let permit = effect_buffer.start_read_job(now, flow);
             effect_buffer.read_batch.add_job(Job::new(true, move |engine| {
                 let mut result = job.run_with_limit(engine)?;

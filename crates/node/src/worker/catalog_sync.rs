@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use zonemeta_protocol::limits::{validate_bucket_name, validate_range};
+use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
     CatalogBounds, CatalogChanges, CatalogEntry, CatalogQuery, CatalogSync, ClusterMap, ControlRequest,
     ControlResponse, Error, Feature, MonotonicTime, NodeId, Operation, Rejection, Reply, RequestBody,
@@ -76,6 +76,9 @@ fn validate_query(query: &CatalogQuery, cluster_version: u32) -> Result<(), Erro
         CatalogQuery::ListBuckets { start_after, .. } => {
             validate_range("the length of start_after", start_after.len(), 0, MAX_CURSOR_BYTES)
         }
+        CatalogQuery::FindNames { bucket_ids } => {
+            validate_range("bucket_ids count", bucket_ids.len(), 1, MAX_PAGE_ENTRIES as usize)
+        }
         CatalogQuery::Sync(_) => Ok(()),
     }
 }
@@ -90,6 +93,26 @@ impl Worker {
         validate_query(&held.query, self.context.cluster_version)
             .map_err(|error| Rejection::InvalidArgument(error.message))?;
         let sync = &mut self.catalog.sync;
+        if let CatalogQuery::FindNames { bucket_ids } = &held.query {
+            self.effect_buffer.admit_worker_read()?;
+            let names = self.catalog.cache.find_names(bucket_ids, sync.bounds);
+            if names.len() == bucket_ids.len() {
+                let (size_bytes, reply) =
+                    (names.len() * MAX_CURSOR_BYTES, Reply::Control(Box::new(ControlResponse::Names(names))));
+                self.effect_buffer.send_held_response(
+                    held.connection,
+                    held.request_id,
+                    held.received_at,
+                    size_bytes,
+                    Ok(reply),
+                );
+                return Ok(());
+            } else if sync.queries.len() * size_of_val(&bucket_ids[..])
+                >= MAX_HELD_QUERY_COUNT * MAX_CURSOR_BYTES
+            {
+                return Err(QUERY_REJECTION);
+            }
+        }
         if sync.queries.len() >= MAX_HELD_QUERY_COUNT {
             return Err(QUERY_REJECTION);
         }

@@ -60,6 +60,9 @@ impl Worker {
 
     /// Call at each tick.
     pub(super) fn reject_expired_long_reads(&mut self) -> StorageResult<()> {
+        while let Some(job) = self.effect_buffer.bulk_reads.take_expired_job(self.context.now.monotonic) {
+            self.reject_long_read(job)?;
+        }
         let (now, jobs) = (self.context.now.monotonic, std::mem::take(&mut self.long_reads.queue));
         let (queue, expired_jobs) = jobs.into_iter().partition(|job| now < job.queue_deadline);
         self.long_reads.queue = queue;

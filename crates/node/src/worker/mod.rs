@@ -314,6 +314,10 @@ impl Worker {
                 self.finish_long_read(flow);
                 self.handle_job_result(*result)?;
             }
+            JobResult::BulkRead { started_at, result } => {
+                self.effect_buffer.bulk_reads.finish_job(self.context.now.monotonic, started_at);
+                self.handle_job_result(*result)?;
+            }
             JobResult::Replica { replica_id, output, .. } if replica_id.is_standby() => {
                 output.into_iter().for_each(|output| output.send_standby_answer(&mut self.context))
             }

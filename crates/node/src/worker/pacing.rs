@@ -33,6 +33,7 @@ impl Worker {
             .assignment
             .loads
             .publish_load(self.index, self.pacing.load.record_sample(now, runnable_time));
+        self.effect_buffer.bulk_reads.set_load(load);
         // Longer cycles can no longer make room for repair.
         self.context.repair.usage.is_processor_busy = load >= SATURATED_LOAD;
         self.batching.requested_interval = compute_cycle_interval(load);

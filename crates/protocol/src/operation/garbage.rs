@@ -22,6 +22,9 @@ pub struct GarbageEntry {
     pub garbage_id: String,
     pub key: String,
     pub locations: Vec<Location>,
+    /// Set in the listing of a partition.
+    #[serde(default, with = "crate::codec::tagged_only", skip_serializing_if = "Option::is_none")]
+    pub bucket: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ mod buckets;
 mod garbage;
 mod listings;
 mod objects;
+mod partitions;
 mod properties;
 mod uploads;
 
@@ -13,13 +14,14 @@ pub use self::buckets::*;
 pub use self::garbage::*;
 pub use self::listings::*;
 pub use self::objects::*;
+pub use self::partitions::*;
 pub use self::properties::{OperationMemory, ProxyRouting, Target};
 use self::properties::{
     define_operation_table, validate_encoded_size, validate_page_size, validate_shard_call,
 };
 pub use self::uploads::*;
 use crate::codec::deserialize_truncated;
-use crate::limits::{MAX_BATCH_ITEMS, validate_integer};
+use crate::limits::{MAX_BATCH_ITEMS, validate_integer, validate_range};
 use crate::{
     Access, BucketId, BucketInfo, BucketOptions, BucketUpdate, ClusterStatus, ControlRequest, Error,
     HoldRequest, Mutation, NodeId, Record, Reply, RequestBody, RequestId, ShardId, ShardRequest,
@@ -96,6 +98,12 @@ pub enum Operation {
     GetRecordOrMarker { bucket: String, key: String, version: Option<u64> },
     /// Returns `BucketPage`.
     ListBucketPage(ListBucketPage),
+    /// Returns `Partitions`. `bucket` defaults to all buckets.
+    ListPartitions { bucket: Option<String>, max_count: u64 },
+    /// Returns `Scan`.
+    ScanObjects(Box<ScanObjects>),
+    /// Returns `Garbage`.
+    ListPartitionGarbage(Box<ListPartitionGarbage>),
 }
 
 // The columns are the name, the access, the routing through proxies, the target, the memory, and the validation of
@@ -127,6 +135,12 @@ define_operation_table! {
         request.listing.estimate_history_memory(true), request.listing.validate();
     ListParts(request) => "list_parts", Read, Any, Key(&request.bucket, &request.key, None),
         Memory::PART_PAGE, validate_page_size("max_parts", request.max_parts);
+
+    ListPartitions { bucket, max_count } => "list_partitions", Read, Any, bucket.as_deref().map_or(Cluster, Bucket),
+        Memory::STATUS, validate_range("max_count", *max_count, 1, crate::limits::MAX_INTEGER);
+    ScanObjects(request) => request.get_name(), Read, Any, Cluster,
+        Memory { request_bytes: size_of_val(&request.filter.volume_ids[..]), ..Memory::BULK_PAGE }, request.validate();
+    ListPartitionGarbage(request) => "list_garbage", Read, Any, Cluster, Memory::BULK_PAGE, request.validate();
 
     ListGarbage(request) => "list_garbage", Read, Any, Bucket(&request.bucket),
         Memory::CONTENT_PAGE, validate_page_size("max_entries", request.max_entries);
@@ -200,4 +214,6 @@ pub enum Output {
     GarbageHolds(crate::GarbageHolds),
     DeleteMarker(Box<crate::ObjectVersion>),
     BucketPage(BucketPage),
+    Partitions(Vec<String>),
+    Scan(ScanPage),
 }

@@ -94,6 +94,8 @@ impl OperationMemory {
     /// Such a page from one shard.
     pub(super) const PART_PAGE: Self =
         Self { max_result_bytes: Self::CONTENT_PAGE.max_result_bytes / 4, ..Self::CONTENT_PAGE };
+    /// Such a page whose entries also have their keys.
+    pub(super) const BULK_PAGE: Self = Self { max_result_bytes: 4 << 20, ..Self::CONTENT_PAGE };
     pub(super) const STATUS: Self = Self { max_result_bytes: 10 << 20, ..Self::NONE };
     pub(super) const BUCKET_PAGE: Self = Self { max_result_bytes: 2 << 20, ..Self::NONE };
     /// `list_buckets` without pages takes 250 bytes per bucket. This exceeds any share, so one runs at a time.

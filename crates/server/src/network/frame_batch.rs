@@ -95,6 +95,7 @@ pub(crate) fn is_large_read(response: &Response) -> bool {
         Ok(
             Reply::Record(_)
             | Reply::Scan(_)
+            | Reply::BulkPage(_)
             | Reply::Parts(_)
             | Reply::Locations(_)
             | Reply::Map(_)

@@ -1,0 +1,88 @@
+//! Reads one page of a partition's versions and parts.
+
+use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
+use zonemeta_protocol::{
+    BulkRow, BulkScanKind, Error, Output, PackedRecord, Record, RecordStamp, RowContent, ScanEntry, ScanItem,
+    ScanObjects, ScanPage, decode_key,
+};
+
+use super::bucket_names::BucketNames;
+use super::context::Context;
+use super::event::{Event, Step};
+use super::partitions::PartitionCursor;
+use crate::errors::build_protocol_error;
+
+pub(crate) struct ObjectScanTask {
+    request: Box<ScanObjects>,
+    cursor: PartitionCursor,
+    /// Not empty only while their buckets' names are requested.
+    rows: Vec<BulkRow>,
+}
+
+fn decode_cursor(request: &ScanObjects) -> Result<PartitionCursor, Error> {
+    PartitionCursor::decode(request.get_name(), &request.partition, request.continuation_token.as_deref())
+}
+
+pub(crate) fn validate_scan_token(request: &ScanObjects) -> Result<(), Error> {
+    decode_cursor(request).map(drop)
+}
+
+impl ObjectScanTask {
+    pub fn new(request: Box<ScanObjects>) -> ObjectScanTask {
+        let cursor = decode_cursor(&request).expect("the operation is validated");
+        ObjectScanTask { request, cursor, rows: Vec::new() }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
+        let mut names = BucketNames::from_partition(&self.cursor.partition);
+        let is_waiting = match event {
+            Event::CallFinished { result, .. } if !self.rows.is_empty() => {
+                names = BucketNames::from_reply(result.reply)?;
+                false
+            }
+            Event::CallFinished { result, .. } => {
+                self.rows = self.cursor.accept_page(result.reply)?.rows;
+                if self.rows.is_empty() {
+                    self.cursor.may_continue(context) && self.start_scan(context)
+                } else {
+                    names.request_missing_names(context, self.rows.iter().map(BulkRow::get_bucket_id))
+                }
+            }
+            _ => self.start_scan(context),
+        };
+        if is_waiting {
+            return Ok(None);
+        }
+        let entries = self.rows.drain(..).filter_map(|row| {
+            let bucket = names.find_name(row.get_bucket_id())?;
+            Some(
+                convert_row(bucket, row)
+                    .ok_or_else(|| build_protocol_error("a row with a valid key and record")),
+            )
+        });
+        Ok(Some(Output::Scan(ScanPage {
+            entries: entries.collect::<Result<_, _>>()?,
+            scanned_count: self.cursor.scanned_count,
+            next_continuation_token: self.cursor.encode_token(),
+        })))
+    }
+
+    fn start_scan(&mut self, context: &mut Context) -> bool {
+        let kind = BulkScanKind::Objects(self.request.filter.clone());
+        self.cursor.start_scan(context, kind, self.request.max_entries.unwrap_or(MAX_PAGE_ENTRIES))
+    }
+}
+
+fn convert_row(bucket: &str, row: BulkRow) -> Option<ScanEntry> {
+    let item = match row.content {
+        RowContent::Part { upload_id, part } => ScanItem::Part { upload_id, part },
+        RowContent::Garbage { locations, .. } => ScanItem::Garbage { locations },
+        RowContent::Version { is_latest, record } => {
+            let packed = PackedRecord::parse_bytes(&record).ok()?;
+            let RecordStamp { version, revision, modified_at } = packed.stamp;
+            let record = Record { version, revision, modified_at, content: packed.decode_content().ok()? };
+            ScanItem::Version { is_latest, is_delete_marker: packed.is_delete_marker(), record }
+        }
+    };
+    Some(ScanEntry { bucket: bucket.to_owned(), key: decode_key(row.position.split()?.2)?, item })
+}

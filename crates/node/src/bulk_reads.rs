@@ -1,0 +1,97 @@
+//! Schedules the pages of bulk jobs, below lookups, writes and listings.
+//!
+//! A worker runs few pages at once. While its load is high, it pauses after each for a multiple of the page's duration,
+//! which includes the waits for the disk and the processor. The pause is limited, so a job always advances.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zonemeta_protocol::MonotonicTime;
+
+use crate::Job;
+use crate::effect::JobResult;
+use crate::read_job::RequestJob;
+
+/// One page can use the processor while the other waits for the disk.
+const MAX_RUNNING_COUNT: usize = 2;
+/// A request has up to 80 KB, and these must leave most of the read budget to others.
+const MAX_QUEUED_COUNT: usize = 64;
+/// The pause rises between these loads of the worker, which exclude the pages themselves.
+const LOW_LOAD: f64 = 0.4;
+const HIGH_LOAD: f64 = 0.85;
+/// Leaves bulk jobs a twentieth of the time.
+const MAX_PAUSE_RATIO: f64 = 19.0;
+const MAX_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct BulkReads {
+    queue: VecDeque<RequestJob>,
+    running_count: usize,
+    pause_ratio: f64,
+    paused_until: MonotonicTime,
+}
+
+impl BulkReads {
+    pub fn set_load(&mut self, load: f64) {
+        let excess = ((load - LOW_LOAD) / (HIGH_LOAD - LOW_LOAD)).clamp(0.0, 1.0);
+        self.pause_ratio = MAX_PAUSE_RATIO * excess * excess;
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.queue.len() >= MAX_QUEUED_COUNT
+    }
+
+    pub fn queue_job(&mut self, job: RequestJob) {
+        self.queue.push_back(job);
+    }
+
+    fn can_start_job(&self, now: MonotonicTime) -> bool {
+        let max_count = if self.pause_ratio < 1.0 { MAX_RUNNING_COUNT } else { 1 };
+        self.running_count < max_count && now >= self.paused_until
+    }
+
+    /// Call in each round. A pause needs no timer, because a worker with a high load has frequent rounds.
+    #[inline]
+    pub fn take_next_job(&mut self, now: MonotonicTime) -> Option<Job> {
+        if self.queue.is_empty() || !self.can_start_job(now) {
+            return None;
+        }
+        let job = self.queue.pop_front()?;
+        self.running_count += 1;
+        Some(Job::from_long_read(move |engine| {
+            Ok(JobResult::BulkRead { started_at: now, result: Box::new(job.run_without_limit(engine)?) })
+        }))
+    }
+
+    pub fn finish_job(&mut self, now: MonotonicTime, started_at: MonotonicTime) {
+        self.running_count -= 1;
+        self.paused_until = now + (now - started_at).mul_f64(self.pause_ratio).min(MAX_PAUSE);
+    }
+
+    pub fn take_expired_job(&mut self, now: MonotonicTime) -> Option<RequestJob> {
+        self.queue.remove(self.queue.iter().position(|job| job.queue_deadline <= now)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reduce_the_share_to_its_minimum_as_the_load_rises() {
+        let count_pages = |load| {
+            let (mut reads, mut page_count) = (BulkReads::default(), 0);
+            reads.set_load(load);
+            for now in (0..1000).map(|time_ms| MonotonicTime(time_ms * 1_000_000)) {
+                if reads.can_start_job(now) {
+                    reads.running_count += 1;
+                    reads.finish_job(now + Duration::from_millis(1), now);
+                    page_count += 1;
+                }
+            }
+            page_count
+        };
+        assert_eq!([0.1, 0.6, 0.9, 1.0].map(count_pages), [1000, 200, 50, 50]);
+    }
+}

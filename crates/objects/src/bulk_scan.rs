@@ -1,0 +1,92 @@
+//! Checks and starts the scans of bulk jobs.
+
+use zonemeta_protocol::limits::MAX_SCAN_CONTENT_BYTES;
+use zonemeta_protocol::{BulkScan, BulkScanKind, Feature, Rejection, Reply, Timestamp};
+use zonemeta_replication::{MachineContext, ReplyId};
+
+use crate::garbage::{GarbageForm, GarbageRequest};
+use crate::machine::{ObjectMachine, start_snapshot_read};
+use crate::object_scan::read_object_page;
+use crate::validation::get_bucket_id;
+
+/// The hint is the time of a commit.
+const HORIZON_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 10 };
+
+impl ObjectMachine {
+    pub(crate) fn start_bulk_scan(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        reply_id: ReplyId,
+        scan: BulkScan,
+    ) {
+        if let Err(rejection) = self.check_bulk_scan(context, &scan) {
+            return context.effects.responses.push((reply_id, Err(rejection)));
+        }
+        let BulkScan { mut range, is_single_bucket, max_rows, kind } = scan;
+        match kind {
+            BulkScanKind::Objects(mut filter) => {
+                range.end = range.end.min(self.range.end.clone());
+                let job = self.memory.build_reply_job(reply_id, move |reader| {
+                    filter.volume_ids.sort_unstable();
+                    Ok(Reply::BulkPage(Box::new(read_object_page(
+                        reader,
+                        &range,
+                        &filter,
+                        max_rows as usize,
+                    )?)))
+                });
+                start_snapshot_read(context, reply_id, job);
+            }
+            BulkScanKind::Garbage { min_age_ms } => {
+                let form = GarbageForm::Bulk(is_single_bucket.then(|| get_bucket_id(&range.start)));
+                let request = GarbageRequest {
+                    range,
+                    min_age_ms,
+                    max_rows,
+                    max_content_bytes: MAX_SCAN_CONTENT_BYTES,
+                    form,
+                };
+                self.start_garbage_scan(context, reply_id, request);
+            }
+        }
+    }
+
+    fn check_bulk_scan(&mut self, context: &MachineContext<'_>, scan: &BulkScan) -> Result<(), Rejection> {
+        Feature::BulkScans
+            .check_enabled(context.cluster_version, "partition")
+            .map_err(|error| Rejection::InvalidArgument(error.message))?;
+        match &scan.kind {
+            BulkScanKind::Garbage { .. } if self.needs_policy(context) => Err(Rejection::RECONCILING),
+            BulkScanKind::Garbage { .. } => Ok(()),
+            BulkScanKind::Objects(_)
+                if scan.is_single_bucket
+                    && let Some(rejection) = self.find_read_rejection(get_bucket_id(&scan.range.start)) =>
+            {
+                Err(rejection)
+            }
+            BulkScanKind::Objects(filter) => {
+                filter.sealed_at.map_or(Ok(()), |time| self.check_expiry(context, time))
+            }
+        }
+    }
+
+    /// Succeeds once the applied horizon is above `sealed_at`. Every write with an ID up to that time then is applied or
+    /// will be refused, by any later leader too.
+    fn check_expiry(&mut self, context: &MachineContext<'_>, sealed_at: Timestamp) -> Result<(), Rejection> {
+        self.advance_clock(context);
+        let horizon_ms = self.clock.time.horizon_ms;
+        if sealed_at.0 >= horizon_ms {
+            return Err(Rejection::InvalidArgument(format!(
+                "sealed_at is {sealed_at}; expected a time before {}, because a write with a later request ID can \
+                 still commit. Repeat the request in {} s",
+                Timestamp(horizon_ms),
+                (sealed_at.0 - horizon_ms) / 1000 + 1
+            )));
+        }
+        if sealed_at.0 >= self.pipeline.get_applied_time().horizon_ms {
+            self.pipeline.open_proposal();
+            return Err(HORIZON_REJECTION);
+        }
+        Ok(())
+    }
+}
