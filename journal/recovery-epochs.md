@@ -50,9 +50,10 @@ An export cannot bound its source's future, so the import chooses the floor.
 
 | Default without the source's inventory | Result |
 |---|---|
-| Refuse | Exact. Every existing restore script fails, in the disaster that has destroyed the inventory |
+| Refuse | Exact, but the disaster may have destroyed the inventory |
 | The epoch after the export's | Wrong after one recovery of the source, which 0.3.0 covered |
-| **Seven further epochs, and a notice** | 29 successive restores, then a refusal. With `--source-inventory`, 239 |
+| Seven further epochs, and a notice | The first choice. One import from a third cluster takes eight, and a script reads no notice |
+| **Refuse, unless the operator states that seven are enough** | 29 successive restores, then a refusal. With `--source-inventory`, 239 |
 
 The export records where it found the inventory, and the import reads that file too if it is still there. It can only raise the floor, since the file may be an old copy.
 
@@ -74,10 +75,12 @@ A file without a header is written by hand. Its `version_floor` takes an epoch, 
 - Each recovery of the controller by 0.3.0 costs up to 17 epochs at the upgrade, for its 2^28 bucket IDs.
 - The sum and the offsets of 0.3.0's recoveries remain for cluster version 6, including the shard's age. Dropping that term would let a leader of this release repeat versions that one of 0.3.0 does not.
 
-## What remains
+## Bounds that only the operator has
 
-- A floor that cluster version 6 accepted and that no survivor knows. The only safe epoch would be the last.
-- A restore without the source's inventory, after the source has taken more than seven epochs since the export. One import from a third cluster takes eight.
+A floor that cluster version 6 accepted may be unknown to every survivor, and the only epoch that is safe without knowledge would be the last. So `admin recover` requires
+`--max-version-floor` while the controller has no leader, no node has cluster version 7, and the inventory has no epoch. It does so even for one object shard, because that fence
+records an epoch, after which a later recovery of the controller would not ask. The lost base is at most the floor plus what `find_first` already bounds, so the fence adds
+the floor's epochs, rounded up, to the survivors' own.
 
 ## Review
 
@@ -86,4 +89,4 @@ A model read the switch from the sum, `find_first`, `enter_initial_epoch` and th
 - **Run.** At cluster version 6, a survivor had a floor of 2^50 and a corrupt `catalog` file. The fence took epoch 3, and the controller one above the floor. `admin recover` now records the controller's epoch at its end.
 - **Read.** `admin upgrade` recorded the epoch only after every shard had entered it, so one unavailable shard prevented that. It now records it first.
 
-In both, the controller still takes the epoch before the inventory has it, so an interrupted command must be repeated. No small change closes the two cases under "What remains": neither has an input that bounds the lost versions.
+In both, the controller still takes the epoch before the inventory has it, so an interrupted command must be repeated.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use zonemeta_client::Options;
-use zonemeta_protocol::{ClusterId, RecoveryEpoch};
+use zonemeta_protocol::{ClusterId, Error, RecoveryEpoch};
 use zonemeta_provisioning::Inventory;
 
 use super::format::Header;
@@ -16,6 +16,17 @@ use crate::session::Session;
 
 /// Without `--source-inventory`, an import allows for this many epochs that the source has taken since the export.
 const ASSUMED_EPOCH_COUNT: u8 = 7;
+
+#[derive(clap::Args)]
+pub struct SourceArguments {
+    /// The latest inventory.toml of the exported cluster. New versions then exceed all that it has assigned
+    /// [default: where the export found it]
+    #[arg(long, value_name = "FILE")]
+    source_inventory: Option<PathBuf>,
+    /// State that the exported cluster has taken at most seven recovery epochs since the export
+    #[arg(long, conflicts_with = "source_inventory")]
+    without_source_inventory: bool,
+}
 
 /// The cluster that an export was read from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,17 +77,18 @@ pub struct ImportFloors {
     header: Option<Header>,
     /// The target is known to accept floors and revisions up to this one, or to have no epochs.
     accepted_floor: u64,
-    is_assumption_printed: bool,
+    /// Whether the operator has stated that [`ASSUMED_EPOCH_COUNT`] covers the source.
+    is_assumption_accepted: bool,
 }
 
 impl ImportFloors {
-    pub fn new(session: &Session, source_inventory: Option<&PathBuf>) -> Result<ImportFloors> {
+    pub fn new(session: &Session, arguments: &SourceArguments) -> Result<ImportFloors> {
         Ok(ImportFloors {
             session: session.clone(),
-            source_inventory: source_inventory.map(|path| Inventory::load(path)).transpose()?,
+            source_inventory: arguments.source_inventory.as_deref().map(Inventory::load).transpose()?,
             header: None,
             accepted_floor: RecoveryEpoch::default().get_max_floor(),
-            is_assumption_printed: false,
+            is_assumption_accepted: arguments.without_source_inventory,
         })
     }
 
@@ -137,12 +149,12 @@ impl ImportFloors {
             known_epoch = source.inventory.as_ref().and_then(|path| source.find_epoch(Path::new(path)));
         }
         let assumed_epoch = RecoveryEpoch(export_epoch.0.saturating_add(ASSUMED_EPOCH_COUNT));
-        if known_epoch.is_none() && !std::mem::replace(&mut self.is_assumption_printed, true) {
-            print_notice(format_args!(
-                "The source's inventory is unknown, so new versions exceed those of its recovery epochs up to \
-                 {assumed_epoch}. If it has reached a later one, run `zonemeta admin advance-epoch` until this cluster is \
-                 beyond it, before any write."
-            ));
+        if known_epoch.is_none() && !self.is_assumption_accepted {
+            let message = format!(
+                "--source-inventory is required, so that new versions exceed those of the exported cluster. If that file \
+                 is lost, and that cluster has not passed recovery epoch {assumed_epoch}, pass --without-source-inventory"
+            );
+            return Err(Error::invalid_argument(message).into());
         }
         Ok(known_epoch.max(Some(assumed_epoch)))
     }

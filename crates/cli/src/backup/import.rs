@@ -17,7 +17,7 @@ use zonemeta_protocol::{
     WriteTarget,
 };
 
-use super::floors::ImportFloors;
+use super::floors::{ImportFloors, SourceArguments};
 use super::format::{Bucket, Header, Line, LineReader, Object, encode_creation_token};
 use super::progress::Progress;
 use super::range::{RangeArguments, RangeFilter};
@@ -52,9 +52,8 @@ pub struct ImportArguments {
     /// Accept a file of `admin salvage`, whose records may have been replaced or deleted
     #[arg(long)]
     accept_outdated: bool,
-    /// The latest inventory.toml of the exported cluster. New versions then exceed all that it has assigned
-    #[arg(long, value_name = "FILE")]
-    source_inventory: Option<PathBuf>,
+    #[command(flatten)]
+    source: SourceArguments,
     #[command(flatten)]
     range: RangeArguments,
 }
@@ -81,7 +80,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
             arguments.range.clone(),
         )
         .await?,
-        floors: ImportFloors::new(session, arguments.source_inventory.as_ref())?,
+        floors: ImportFloors::new(session, &arguments.source)?,
         checked_header: None,
         final_time,
         creation_tokens: HashMap::new(),

@@ -16,7 +16,8 @@ use zonemeta_client::recovery::{
     fetch_whole_map,
 };
 use zonemeta_protocol::{
-    ClusterMap, Error, ErrorCode, NodeId, NodeInfo, Operation, Output, Position, Reply, RequestBody, ShardId,
+    ClusterMap, Error, ErrorCode, NodeId, NodeInfo, Operation, Output, Position, RecoveryEpoch, Reply,
+    RequestBody, ShardId,
 };
 
 use self::report::{Outcome, ShardReport};
@@ -51,6 +52,10 @@ pub struct RecoverArguments {
     /// A node that will never run again with its disk or its memory. Its ID is retired for good. Repeatable
     #[arg(long, value_name = "NODE_ID", value_delimiter = ',', conflicts_with = "announce_node")]
     destroyed_node: Vec<u16>,
+    /// The highest version_floor of any bucket so far, or 0. Required to recover the controller before `admin upgrade`
+    #[arg(long, value_name = "VERSION", conflicts_with = "announce_node",
+        value_parser = clap::value_parser!(u64).range(..=RecoveryEpoch::MAX_FOR_FLOORS.get_max_floor()))]
+    max_version_floor: Option<u64>,
     /// Recover nothing, but make the running nodes admit a node that was added while they were down. Repeatable
     #[arg(long, value_name = "NODE_TOML", group = "mode", conflicts_with = "shard")]
     announce_node: Vec<PathBuf>,
@@ -202,8 +207,10 @@ async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Re
     };
     let node_ids = connect_nodes(session, inventory_file.list_active_nodes()).await?;
     let call_node = async |node_id, body| call_node(session, node_id, body).await;
-    let planner = RecoveryPlanner::inspect_cluster(&call_node, node_ids).await.map_err(anyhow::Error::msg)?;
+    let mut planner =
+        RecoveryPlanner::inspect_cluster(&call_node, node_ids).await.map_err(anyhow::Error::msg)?;
     inventory_file.verify_nodes(&planner.get_map().nodes)?;
+    planner.exceed_floor(arguments.max_version_floor.unwrap_or(0));
     let shard_ids = Vec::from_iter(arguments.shard.iter().copied().map(ShardId));
     let mut decisions = planner.plan_shards(&shard_ids).await;
     let fence = planner.build_fence(&inventory, &decisions, rand::random_range(1..=u64::MAX));
@@ -214,6 +221,12 @@ async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Re
                 "Nodes {} do not answer. The recovery loses the writes that only they have.",
                 format_node_ids(&silent_ids)
             ));
+        }
+        if arguments.max_version_floor.is_none() && planner.needs_floor_bound(&inventory) {
+            let message = "--max-version-floor is required, because the controller may have lost a bucket from before \
+                 `admin upgrade`; expected the highest version_floor of any created or imported bucket, or 0 if none had one";
+            ensure!(arguments.dry_run, "nothing was changed: {message}");
+            print_notice(message);
         }
         if !arguments.dry_run {
             inventory_file.update(|next| {

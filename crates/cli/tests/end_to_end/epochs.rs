@@ -26,6 +26,22 @@ fn recreate_with_floor(cluster: &DevCluster, floor: u64) -> u64 {
     delete_key(cluster)
 }
 
+/// Node 0 must be down.
+fn lose_other_nodes(cluster: &mut DevCluster) {
+    for index in [1, 2] {
+        cluster.kill_node(index);
+        fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
+    }
+    (0..3).for_each(|index| cluster.restart_node(index));
+}
+
+fn run_until_success(cluster: &DevCluster, line: &str) {
+    wait_until(|| {
+        let output = run_line(cluster, line);
+        if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
+    })
+}
+
 #[test]
 fn exceed_versions_of_lost_recreation_with_higher_floor() {
     let mut cluster = DevCluster::start(3);
@@ -33,15 +49,31 @@ fn exceed_versions_of_lost_recreation_with_higher_floor() {
     run_line(&cluster, "admin verify").expect_success();
     cluster.kill_node(0);
     let lost_version = recreate_with_floor(&cluster, HIGH_FLOOR);
-    for index in [1, 2] {
-        cluster.kill_node(index);
-        fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
-    }
-    (0..3).for_each(|index| cluster.restart_node(index));
+    lose_other_nodes(&mut cluster);
+    run_until_success(&cluster, "admin recover --accept-data-loss");
+    let version = delete_key(&cluster);
+    assert!(version > lost_version, "version is {version} and lost_version is {lost_version}");
+}
+
+#[test]
+fn require_a_bound_for_lost_floors_of_cluster_version_6() {
+    let mut cluster = start_migrated_cluster();
+    run_until_success(&cluster, "admin update-inventory");
+    run_until_success(&cluster, "admin verify");
+    cluster.kill_node(0);
+    run_line(&cluster, &format!("bucket create albums --version-floor {HIGH_FLOOR}")).expect_success();
+    let lost_version = delete_key(&cluster);
+    lose_other_nodes(&mut cluster);
     wait_until(|| {
         let output = run_line(&cluster, "admin recover --accept-data-loss");
-        if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
+        assert_ne!(output.exit_code, Some(0), "{output:?}");
+        output.stderr.contains("--max-version-floor is required").then_some(()).ok_or(format!("{output:?}"))
     });
+    run_until_success(
+        &cluster,
+        &format!("admin recover --accept-data-loss --max-version-floor {HIGH_FLOOR}"),
+    );
+    run_until_success(&cluster, "bucket create albums");
     let version = delete_key(&cluster);
     assert!(version > lost_version, "version is {version} and lost_version is {lost_version}");
 }
@@ -57,7 +89,13 @@ fn restore_above_the_versions_that_the_source_assigned_after_the_export() {
         assert!(version > source_version, "version is {version} and source_version is {source_version}");
     };
     let moved_export = export.replace("inventory.toml", "missing.toml");
-    check_restore(recreate_with_floor(&source, (7 << 45) + 1000), &moved_export, "");
+    import_text(&target, &moved_export, "").expect_failure(2, "--source-inventory is required");
+    assert_ne!(run_line(&target, "delete albums key").exit_code, Some(0));
+    check_restore(
+        recreate_with_floor(&source, (7 << 45) + 1000),
+        &moved_export,
+        "--without-source-inventory",
+    );
     check_restore(recreate_with_floor(&source, HIGH_FLOOR), &export, "");
 
     let [source_option, target_option] = [&source, &target]
@@ -103,12 +141,6 @@ fn continue_above_the_versions_of_cluster_version_6() {
 #[test]
 fn record_the_epoch_for_a_floor_that_only_the_recovered_controller_knows() {
     let mut cluster = start_migrated_cluster();
-    let run_until_success = |cluster: &DevCluster, line| {
-        wait_until(|| {
-            let output = run_line(cluster, line);
-            if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
-        })
-    };
     run_line(&cluster, &format!("bucket create albums --version-floor {HIGH_FLOOR}")).expect_success();
     let previous_version = delete_key(&cluster);
     run_until_success(&cluster, "admin update-inventory");
@@ -118,7 +150,7 @@ fn record_the_epoch_for_a_floor_that_only_the_recovered_controller_knows() {
     fs::write(cluster.nodes[0].data_dir.join("catalog"), []).unwrap();
     (1..3).for_each(|index| fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap());
     (0..3).for_each(|index| cluster.restart_node(index));
-    run_until_success(&cluster, "admin recover --accept-data-loss");
+    run_until_success(&cluster, "admin recover --accept-data-loss --max-version-floor 0");
     let version = delete_key(&cluster);
     assert!(version > previous_version, "version is {version} and previous_version is {previous_version}");
     let inventory = fs::read_to_string(cluster.get_directory().join("inventory.toml")).unwrap();

@@ -21,7 +21,7 @@ use crate::process::{ChildGuard, CommandOutput, PROGRAM, TIMEOUT, build_command,
 
 /// A node that does not answer within the timeout counts as silent.
 fn run_recover(cluster: &DevCluster, arguments: &[&str]) -> CommandOutput {
-    cluster.run_cli(&[&["admin", "recover", "--timeout", "30s"], arguments].concat())
+    cluster.run_cli(&[&["admin", "recover", "--max-version-floor=0", "--timeout", "30s"], arguments].concat())
 }
 
 fn wipe_two_zones(cluster: &mut DevCluster) {
@@ -34,7 +34,7 @@ fn wipe_two_zones(cluster: &mut DevCluster) {
 
 fn wait_for_refusal(cluster: &DevCluster) {
     wait_until(|| {
-        let output = cluster.run_cli(&["admin", "recover", "--accept-data-loss"]);
+        let output = cluster.run_cli(&["admin", "recover", "--max-version-floor=0", "--accept-data-loss"]);
         assert!(!output.stdout.contains("from node"), "the command took silence for destruction: {output:?}");
         let is_refused = output.exit_code == Some(1) && output.stderr.contains("may still form a quorum");
         if is_refused { Ok(()) } else { Err(format!("{output:?}")) }
@@ -461,8 +461,14 @@ fn recover_shards_in_migrated_cluster_while_controller_waits_for_lost_voter() {
     }
     let destroyed_id = if is_controller_moved { "2" } else { "4" };
     wait_until(|| {
-        let output =
-            cluster.run_cli(&["admin", "recover", "--accept-data-loss", "--destroyed-node", destroyed_id]);
+        let output = cluster.run_cli(&[
+            "admin",
+            "recover",
+            "--max-version-floor=0",
+            "--accept-data-loss",
+            "--destroyed-node",
+            destroyed_id,
+        ]);
         if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
     });
     let status = cluster.run_cli(&["status", "--json", "--timeout", "60s"]).expect_json();

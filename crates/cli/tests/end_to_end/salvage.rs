@@ -82,7 +82,13 @@ fn salvage_abandoned_and_damaged_disks_without_changing_them() {
     assert_eq!(list_files(), files);
 
     let target = DevCluster::start(3);
-    let arguments = ["import", path.to_str().unwrap(), "--assume-bytes-exist", "--accept-outdated"];
+    let arguments = [
+        "import",
+        path.to_str().unwrap(),
+        "--assume-bytes-exist",
+        "--accept-outdated",
+        "--without-source-inventory",
+    ];
     target.run_cli(&arguments[..3]).expect_failure(4, "--accept-outdated");
     target.run_cli(&arguments).expect_success();
     assert!(export_objects(&target) == expected);

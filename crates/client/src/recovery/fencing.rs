@@ -36,6 +36,21 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         nodes.map(|node| (node.zone.as_str(), node.id)).collect()
     }
 
+    /// Whether the controller may have lost a `version_floor` that no epoch bounds, as cluster version 6 accepts any.
+    pub fn needs_floor_bound(&self, inventory: &RecoveryInventory) -> bool {
+        inventory.epoch == RecoveryEpoch::default()
+            && !zonemeta_protocol::Feature::RecoveryEpochs.is_enabled(self.cluster_version)
+            && !self.is_served(&self.map.controller)
+    }
+
+    /// Raises the epoch of the next fence above the versions of an unknown bucket whose floor is at most `max_floor`.
+    pub fn exceed_floor(&mut self, max_floor: u64) {
+        if max_floor > 0 {
+            self.epoch.0 =
+                self.epoch.0.saturating_add(RecoveryEpoch::from_version(max_floor).0).saturating_add(1);
+        }
+    }
+
     /// Returns the fence for the shards that `decisions` recover, or `None` if there are none. Fails if silent nodes may
     /// form a quorum, or have the rows of a shard that restarts empty. `command_id` must be random.
     pub fn build_fence(

@@ -102,6 +102,8 @@ pub struct RecoveryPlanner<C> {
     epoch: RecoveryEpoch,
     /// The highest version of a copy of the catalog, and its node.
     newest_catalog: (u64, NodeId),
+    /// The highest of any node.
+    cluster_version: u32,
 }
 
 /// What one node knows.
@@ -188,6 +190,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             fences,
             epoch,
             newest_catalog,
+            cluster_version: 0,
         }
     }
 
@@ -209,6 +212,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         {
             recovery.fences.iter_fences().for_each(|fence| self.fences.insert_fence(fence.clone()));
             self.epoch = self.epoch.max(recovery.highest_epoch);
+            self.cluster_version = self.cluster_version.max(recovery.cluster_version);
             self.newest_catalog = self.newest_catalog.max((recovery.catalog_version, node_id));
             self.known_ids.insert(node_id, map.nodes.iter().map(|node| node.id).collect());
             if self.map.shards.is_empty() {

@@ -104,6 +104,7 @@ impl Worker {
             highest_epoch: self.get_highest_epoch(),
             fences: RecoveryFences::clone(&self.context.recovery.fences),
             catalog_version: self.catalog.cache.get_version(),
+            cluster_version: self.node.map.get_cluster_version(),
         }
     }
 

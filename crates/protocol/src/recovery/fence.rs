@@ -124,4 +124,5 @@ pub struct RecoveryState {
     pub fences: RecoveryFences,
     /// The node's copy of the catalog has every change up to this version.
     pub catalog_version: u64,
+    pub cluster_version: u32,
 }

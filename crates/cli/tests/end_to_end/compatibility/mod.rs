@@ -115,7 +115,14 @@ fn check_new_versions(client: &HttpClient, objects: &[Value]) {
 fn check_import(export_path: &Path, objects: &[Value]) {
     let cluster = DevCluster::start(3);
     cluster
-        .run_cli(&["import", export_path.to_str().unwrap(), "--assume-bytes-exist", "--timeout", "100s"])
+        .run_cli(&[
+            "import",
+            export_path.to_str().unwrap(),
+            "--assume-bytes-exist",
+            "--without-source-inventory",
+            "--timeout",
+            "100s",
+        ])
         .expect_success();
     assert!(parse_export_lines(&export_cluster(&cluster), "object") == objects);
 }
