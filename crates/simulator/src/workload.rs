@@ -80,6 +80,10 @@ impl World {
                 self.submit_application_operation(operation, options);
             }
         }
+        if let Some(operation) = self.model.continue_pass(&mut self.random) {
+            let options = self.generate_options();
+            self.submit_application_operation(operation, options);
+        }
         let delay = self.random.draw_uniform(0..=2 * self.scenario.operation_interval);
         self.queue.schedule_after(delay, Event::SubmitOperations);
     }

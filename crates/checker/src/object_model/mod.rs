@@ -7,6 +7,7 @@
 mod garbage;
 mod holds;
 mod observation;
+mod scans;
 mod search;
 mod state;
 mod versioning;
@@ -20,6 +21,7 @@ use zonemeta_protocol::{
 pub use self::holds::check_garbage_holds;
 pub use self::observation::get_request_id;
 use self::observation::{Observation, Step, collect_steps};
+pub use self::scans::{CompletedScan, check_scans};
 use self::state::KeyState;
 
 #[derive(Clone, Debug)]

@@ -56,6 +56,7 @@ impl World {
             self.activity.add_count("model_locations_held", held_count);
             self.activity.add_count("model_keys_linearized", report.linearized_key_count);
             self.activity.add_count("model_keys_unresolved", report.unresolved_key_count);
+            self.check_bucket_scans(index, &contents).map_err(describe_violation)?;
             if name == RECREATED_BUCKET && self.scenario.outcome_retention <= MAX_PURGED_RETENTION {
                 self.resolve_acknowledgements(index)?;
                 self.check_purge(name, contents)?;
@@ -144,6 +145,9 @@ impl World {
     }
 
     pub fn fetch_garbage(&mut self, bucket: &str) -> Result<Vec<GarbageEntry>, String> {
+        if self.has_partitions() && self.random.draw_bool(0.5) {
+            return self.fetch_partition_garbage(bucket);
+        }
         let pages =
             self.fetch_pages(bucket, |ListObjects { bucket, max_keys, continuation_token, .. }| {
                 Operation::ListGarbage(ListGarbage {

@@ -4,6 +4,7 @@
 mod final_checks;
 mod holds;
 mod operations;
+mod scans;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -36,6 +37,7 @@ struct ModelBucket {
     name: &'static str,
     history: BucketHistory,
     is_created: bool,
+    scans: Vec<zonemeta_checker::CompletedScan>,
     /// Updates start once the history has this many calls.
     first_update_index: Option<usize>,
     keys: BTreeMap<String, KnownKey>,
@@ -47,6 +49,7 @@ struct ModelBucket {
 pub struct ModelWorkload {
     buckets: Vec<ModelBucket>,
     writes: Vec<Operation>,
+    pass: Option<scans::Pass>,
     /// The writes whose outcome is unknown.
     unresolved_writes: VecDeque<Operation>,
     location_count: u64,
@@ -127,6 +130,7 @@ impl ModelWorkload {
                 name,
                 history,
                 is_created: false,
+                scans: Vec::new(),
                 first_update_index: (name == UPDATED_BUCKET).then(|| random.choose_item(&[0, 30, 100, 300])),
                 keys: BTreeMap::new(),
                 garbage_ids: Vec::new(),
@@ -148,6 +152,13 @@ impl ModelWorkload {
         }
         if let Ok(Output::Buckets(buckets)) = &mut call.result {
             buckets.retain(|bucket| !BUCKET_NAMES.contains(&&bucket.name[..]));
+        }
+        if let Operation::ListPartitions { .. }
+        | Operation::ScanObjects(_)
+        | Operation::ListPartitionGarbage(_) = call.operation
+        {
+            self.record_partition_call(call);
+            return None;
         }
         let name = call.operation.get_target().get_bucket();
         let Some(index) = self.buckets.iter().position(|bucket| Some(bucket.name) == name) else {
