@@ -63,6 +63,10 @@ impl AgeFilter {
         AgeFilter { min_age_ms: min_age_ms.unwrap_or(self.min_age_ms), ..self }
     }
 
+    pub fn with_hold(self, start_ms: u64) -> AgeFilter {
+        AgeFilter { hold_start_ms: self.hold_start_ms.min(start_ms), ..self }
+    }
+
     /// Once false, it is false for every later `superseded_at_ms`.
     pub fn is_due(self, superseded_at_ms: u64) -> bool {
         // The row has the time of the write's evaluation, and readers got its locations until the commit.
@@ -91,12 +95,17 @@ impl ObjectMachine {
         request: GarbageRequest,
     ) {
         let GarbageRequest { mut range, min_age_ms, max_rows, max_content_bytes, form } = request;
-        let filter = self.build_age_filter(context, &range.start).with_min_age(min_age_ms);
+        // No bucket has the ID 0, so its filter has only the holds on all buckets.
+        let (filter_position, holds) = match form {
+            GarbageForm::Bulk(None) => (Position::from_slot(0), self.list_hold_starts()),
+            _ => (range.start.clone(), Vec::new()),
+        };
+        let filter = self.build_age_filter(context, &filter_position).with_min_age(min_age_ms);
         range.end = range.end.min(self.range.end.clone());
         let (ranges, end) = self.garbage_ages.find_due_ranges(&range, |time_ms| filter.is_due(time_ms));
         let (applied_time_ms, max_rows) =
             (self.pipeline.get_applied_time().now_ms, max_rows.min(MAX_PAGE_ENTRIES) as usize);
-        let query = GarbageQuery { ranges, end, filter, applied_time_ms, max_rows, max_content_bytes };
+        let query = GarbageQuery { ranges, end, filter, holds, applied_time_ms, max_rows, max_content_bytes };
         let memory = self.memory.clone();
         start_snapshot_read(context, reply_id, move |reader| {
             let mut page = read_due_garbage(reader, &query)?;

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use zonemeta_protocol::{
-    BulkRow, Location, Position, PositionRange, RowContent, Uuid, estimate_location_bytes,
+    BulkRow, HoldScope, Location, Position, PositionRange, RowContent, Uuid, estimate_location_bytes,
 };
 use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageResult};
 
@@ -13,6 +13,7 @@ use crate::garbage_ages::CHUNK_ROW_COUNT;
 use crate::object_scan::split_bound;
 use crate::rows::{self, GARBAGE_FAMILY, PART_FAMILY, VERSION_FAMILY};
 use crate::scan::ContentBudget;
+use crate::validation::get_bucket_id;
 
 /// For the garbage rows, and again for the other rows of their keys.
 const MAX_READ_BYTES: usize = 768 << 10;
@@ -21,11 +22,21 @@ pub(crate) struct GarbageQuery {
     /// All that can have due rows below `end`, in order.
     pub ranges: Vec<PositionRange>,
     pub end: Position,
+    /// Has the holds that cover every bucket in `ranges`.
     pub filter: AgeFilter,
+    /// The scope and the start of each hold that may cover only some of them.
+    pub holds: Vec<(HoldScope, u64)>,
     /// No row that the snapshot lacks has a lower time.
     pub applied_time_ms: u64,
     pub max_rows: usize,
     pub max_content_bytes: u32,
+}
+
+impl GarbageQuery {
+    fn build_key_filter(&self, position: &Position) -> AgeFilter {
+        let holds = self.holds.iter().filter(|(scope, _)| scope.contains_id(get_bucket_id(position)));
+        holds.fold(self.filter, |filter, &(_, start_ms)| filter.with_hold(start_ms))
+    }
 }
 
 #[derive(Default)]
@@ -156,7 +167,9 @@ impl Scanner<'_> {
             self.has_young_row = false;
         }
         let time_ms = rows::decode_garbage_time_ms(value)?;
-        if self.query.filter.is_due(time_ms) {
+        if self.query.filter.is_due(time_ms)
+            && self.query.build_key_filter(&copy_position(position)).is_due(time_ms)
+        {
             // The locations are hardly smaller than their row, so a large row is not decoded in vain.
             if !self.content.check_fit(value.len() / 2) {
                 return Ok(false);
@@ -228,8 +241,14 @@ fn subtract_references(
             _ => may_have_young_rows,
         };
         let candidates = rows.iter().flat_map(|(_, locations)| locations).collect();
-        let excluded =
-            find_excluded_bytes(reader, &position, &candidates, query.filter, needs_family, &mut read_bytes)?;
+        let excluded = find_excluded_bytes(
+            reader,
+            &position,
+            &candidates,
+            query.build_key_filter(&position),
+            needs_family,
+            &mut read_bytes,
+        )?;
         let Some(excluded) = excluded else { continue };
         for (uuid, mut locations) in rows {
             // The subtraction can divide one location into as many as `excluded` has extents.

@@ -86,6 +86,10 @@ impl ObjectMachine {
         holds.map(|hold| hold.start_ms).min().unwrap_or(u64::MAX)
     }
 
+    pub(crate) fn list_hold_starts(&self) -> Vec<(HoldScope, u64)> {
+        self.policy.value.holds.values().map(|hold| (hold.scope.clone(), hold.start_ms)).collect()
+    }
+
     pub(crate) fn adopt_policy(&mut self, context: &MachineContext<'_>, policy: Sequenced<StoredPolicy>) {
         let RetentionPeriods { garbage_grace_period_s, outcome_retention_s } = policy.value.periods;
         self.policy = policy;
