@@ -80,7 +80,15 @@ def test_filter_garbage_of_deleted_bucket(client):
         collect_entries(old_partitions, client.scan_objects)
 
 
-def test_refuse_invalid_arguments(client):
+@pytest.fixture
+def single_node_client(cluster):
+    """After the first request, the node's front end has the map."""
+    with zonemeta.Client(cluster.http_addresses[:1], timeout_s=100) as client:
+        yield client
+
+
+def test_refuse_invalid_arguments(single_node_client):
+    client = single_node_client
     first, second = client.list_partitions(max_count=2)
     token = next(client.scan_objects(first)).next_continuation_token
     for pages, parameter in [
@@ -89,6 +97,7 @@ def test_refuse_invalid_arguments(client):
         (client.scan_objects(first, volume_ids=[]), "volume_ids count"),
         (client.scan_objects(first, volume_ids=list(range(10_001))), "volume_ids count"),
         (client.paginate_garbage("photos", partition=first), "both set"),
+        (client.paginate_garbage(partition=first[:-1]), "partition is"),
         (client.paginate_garbage(), "both missing"),
     ]:
         with pytest.raises(zonemeta.Error, match=parameter):

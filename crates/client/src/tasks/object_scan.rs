@@ -28,9 +28,9 @@ pub(crate) fn validate_scan_token(request: &ScanObjects) -> Result<(), Error> {
 }
 
 impl ObjectScanTask {
-    pub fn new(request: Box<ScanObjects>) -> ObjectScanTask {
-        let cursor = decode_cursor(&request).expect("the operation is validated");
-        ObjectScanTask { request, cursor, rows: Vec::new() }
+    pub fn new(request: Box<ScanObjects>) -> Result<ObjectScanTask, Error> {
+        let cursor = decode_cursor(&request)?;
+        Ok(ObjectScanTask { request, cursor, rows: Vec::new() })
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {

@@ -57,9 +57,9 @@ fn convert_row(row: BulkRow) -> Result<ListEntry, Error> {
 }
 
 impl PartitionGarbageTask {
-    pub fn new(request: Box<ListPartitionGarbage>) -> PartitionGarbageTask {
-        PartitionGarbageTask {
-            cursor: decode_cursor(&request).expect("the operation is validated"),
+    pub fn new(request: Box<ListPartitionGarbage>) -> Result<PartitionGarbageTask, Error> {
+        Ok(PartitionGarbageTask {
+            cursor: decode_cursor(&request)?,
             request,
             phase: Phase::SelectingBucket,
             rows: VecDeque::new(),
@@ -67,7 +67,7 @@ impl PartitionGarbageTask {
             names: BucketNames::default(),
             catalog_entry: None,
             entries: Vec::new(),
-        }
+        })
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {

@@ -3,7 +3,7 @@
 use rand::RngExt;
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
-    DeleteObject, KeyQuery, KeySuffix, ListParts, ListUploads, ListVersions, Mutation, Operation,
+    DeleteObject, Error, KeyQuery, KeySuffix, ListParts, ListUploads, ListVersions, Mutation, Operation,
     ProxyRouting, PutObject, ScanKind, WriteTarget,
 };
 
@@ -35,6 +35,8 @@ use crate::routing::router::Router;
 pub(crate) enum Task {
     /// For a proxy. Before the first answer of an endpoint, it may still become any other task.
     Forward(Box<Operation>),
+    /// A task is also built for an operation that has failed its validation.
+    Invalid(Box<Error>),
     Object(ObjectTask),
     List(Box<ListTask>),
     ListPartitions(ListPartitionsTask),
@@ -63,6 +65,10 @@ impl Task {
             return Task::Forward(Box::new(operation));
         }
         Task::new_direct(operation, &mut router.core_context)
+    }
+
+    fn from_error(error: Error) -> Task {
+        Task::Invalid(Box::new(error))
     }
 
     fn new_direct(operation: Operation, core_context: &mut CoreContext) -> Task {
@@ -135,10 +141,12 @@ impl Task {
             Operation::ListPartitions { bucket, max_count } => {
                 Task::ListPartitions(ListPartitionsTask { bucket, max_count })
             }
-            Operation::ScanObjects(request) => Task::ObjectScan(Box::new(ObjectScanTask::new(request))),
-            Operation::ListPartitionGarbage(request) => {
-                Task::PartitionGarbage(Box::new(PartitionGarbageTask::new(request)))
+            Operation::ScanObjects(request) => {
+                ObjectScanTask::new(request).map(Box::new).map_or_else(Task::from_error, Task::ObjectScan)
             }
+            Operation::ListPartitionGarbage(request) => PartitionGarbageTask::new(request)
+                .map(Box::new)
+                .map_or_else(Task::from_error, Task::PartitionGarbage),
             Operation::ListUploads(request) => {
                 let ListUploads { listing, start_after_upload_id } = *request;
                 let suffix = start_after_upload_id.map(KeySuffix::Integer);
@@ -187,6 +195,7 @@ impl Task {
                 *self = Task::new_direct(operation, &mut context.router.core_context);
                 self.handle_event(context, event)
             }
+            Task::Invalid(error) => Err(Error::clone(error)),
             Task::Object(task) => task.handle_event(context, event),
             Task::List(task) => task.handle_event(context, event),
             Task::ListPartitions(task) => task.handle_event(context, event),
