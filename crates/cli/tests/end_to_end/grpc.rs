@@ -147,7 +147,7 @@ async fn serve_objects_versions_and_garbage() {
     let [old, marker, version] = &page.versions[..] else { panic!("{page:?}") };
     assert_eq!(
         (old.modified_at, marker.is_delete_marker, &version.locations),
-        (Some(modified_at), true, &build_locations(2))
+        (Some(modified_at), true, &build_locations(3))
     );
 
     assert_error(
