@@ -358,6 +358,7 @@ fn pass_fences_and_a_signature_to_every_later_bucket_of_the_name() {
 #[test]
 fn forget_no_fence_beyond_the_limits_on_names_and_uuids() {
     let mut controller = Controller::new(3);
+    controller.now.wall_ms += 1100;
     let uuids: Vec<_> =
         (0..1100).map(|time_ms| fence_request(&mut controller, "photos", 0, time_ms)).collect();
     let fences = controller.fetch_entry(build_create("photos", 1)).fences;
