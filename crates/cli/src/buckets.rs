@@ -24,6 +24,9 @@ pub enum BucketCommand {
         /// Assign only versions above this one, to restore a backup
         #[arg(long, value_name = "VERSION", default_value_t = 0)]
         version_floor: u64,
+        /// Record each change in the change feed, and keep it for this long
+        #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+        change_retention_s: u64,
     },
     /// Print the properties of a bucket
     Get {
@@ -38,6 +41,9 @@ pub enum BucketCommand {
         /// Keep the previous versions of each key from now on. This cannot be undone
         #[arg(long, group = "settings")]
         versioning: bool,
+        /// Keep each change in the change feed for this long; 0 turns the feed off
+        #[arg(long, value_name = "SECONDS", group = "settings")]
+        change_retention_s: Option<u64>,
     },
     /// List all buckets, or one page of them
     List {
@@ -57,8 +63,15 @@ pub enum BucketCommand {
 
 pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Result<()> {
     match command {
-        BucketCommand::Create { bucket, stripe_count, stripe_depth, versioning, version_floor } => {
-            let options = BucketOptions { versioning, version_floor, stripe_depth };
+        BucketCommand::Create {
+            bucket,
+            stripe_count,
+            stripe_depth,
+            versioning,
+            version_floor,
+            change_retention_s,
+        } => {
+            let options = BucketOptions { versioning, version_floor, stripe_depth, change_retention_s };
             session.client.create_bucket_with_options(&bucket, stripe_count, options).await?;
             session.print_result(Output::Done, &format!("created bucket {bucket}"))
         }
@@ -81,8 +94,8 @@ pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Re
             session.print_result(Output::BucketPage(page), &text)
         }
         BucketCommand::Get { bucket } => print_bucket(session, session.client.get_bucket(&bucket).await?),
-        BucketCommand::Update { bucket, versioning } => {
-            let update = BucketUpdate { versioning: versioning.then_some(true) };
+        BucketCommand::Update { bucket, versioning, change_retention_s } => {
+            let update = BucketUpdate { versioning: versioning.then_some(true), change_retention_s };
             print_bucket(session, session.client.update_bucket(&bucket, update).await?)
         }
     }
@@ -95,15 +108,27 @@ fn print_bucket(session: &Session, bucket: BucketSummary) -> Result<()> {
 
 fn format_buckets(buckets: &[BucketSummary]) -> String {
     let rows = buckets.iter().map(
-        |BucketSummary { name, stripe_count, stripe_depth, versioning, created_at, .. }| {
+        |BucketSummary {
+             name,
+             stripe_count,
+             stripe_depth,
+             versioning,
+             created_at,
+             change_retention_s,
+             ..
+         }| {
             [
                 name.clone(),
                 stripe_count.to_string(),
                 created_at.to_string(),
                 versioning.to_string(),
                 stripe_depth.to_string(),
+                if *change_retention_s > 0 { format!("{change_retention_s} s") } else { "off".to_owned() },
             ]
         },
     );
-    format_table_with_header(["NAME", "STRIPES", "CREATED", "VERSIONING", "STRIPE DEPTH"], rows)
+    format_table_with_header(
+        ["NAME", "STRIPES", "CREATED", "VERSIONING", "STRIPE DEPTH", "CHANGE FEED"],
+        rows,
+    )
 }

@@ -5,6 +5,7 @@ mod bootstrap;
 mod buckets;
 mod call;
 mod catalog;
+mod changes;
 mod configure;
 mod dev;
 mod epochs;
@@ -73,6 +74,8 @@ enum Command {
     Versions(listing::VersionsArguments),
     #[command(flatten)]
     Scan(scan::ScanCommand),
+    /// Print the changes of one bucket or of all, in commit order for each key
+    Changes(changes::ChangesArguments),
     /// Create, complete, abort and list multipart uploads
     #[command(subcommand)]
     Upload(uploads::UploadCommand),
@@ -185,6 +188,7 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         Command::List(arguments) => listing::list_objects(&session.await?, arguments).await,
         Command::Versions(arguments) => listing::list_versions(&session.await?, arguments).await,
         Command::Scan(command) => scan::run_scan_command(&session.await?, command).await,
+        Command::Changes(arguments) => changes::print_changes(&session.await?, arguments).await,
         Command::Upload(command) => uploads::run_upload_command(&session.await?, command).await,
         Command::Garbage(command) => garbage::run_garbage_command(&session.await?, command).await,
         Command::Call { operation } => call::call_operation(&session.await?, &operation).await,

@@ -47,6 +47,7 @@ pub use effects::{ConnectionId, Disconnect, Effect, OperationId};
 pub use forwarding::{ForwardedRequest, Forwarder, PROXY_REFUSAL, ReplySink};
 pub use identification::confirm_cluster;
 pub use listing::ListingMerge;
+pub use operations::ChangeReader;
 pub use operations::Paginator;
 pub use options::{AttemptCounts, CoreSettings, Options, RetryPolicy};
 pub use traffic::{Traffic, TrafficCounter};

@@ -4,6 +4,13 @@ use zonemeta_protocol::{BucketId, BucketSettings, BucketUpdate, CatalogEntry, Er
 
 use crate::catalog::{Catalog, find_current};
 
+/// Makes `update` pending in the entry of a new bucket.
+pub(crate) fn begin_initial_update(entry: &mut CatalogEntry, update: &BucketUpdate) -> Result<(), Error> {
+    let settings = entry.get_settings().apply_update(&entry.name, update)?;
+    entry.updates.pending = Some(BucketSettings { generation: entry.version, is_initial: true, ..settings });
+    Ok(())
+}
+
 impl Catalog {
     pub fn begin_update(
         &mut self,
@@ -19,9 +26,10 @@ impl Catalog {
         {
             return Ok(None);
         }
-        let settings = entry.get_settings().apply_update(update)?;
+        let settings = entry.get_settings().apply_update(name, update)?;
         let mut entry = self.assign_version(entry);
-        entry.updates.pending = Some(BucketSettings { generation: entry.version, ..settings });
+        entry.updates.pending =
+            Some(BucketSettings { generation: entry.version, is_initial: false, ..settings });
         Ok(Some(entry))
     }
 

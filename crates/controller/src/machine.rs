@@ -304,8 +304,22 @@ impl ControlMachine {
                 let node_ids = self.topology.get_map().nodes.iter().map(|node| node.id);
                 catalog.check_name_limit(name, self.measurements.find_catalog_limit(node_ids))?;
                 let created_at = context.get_timestamp();
+                let initial_update = options.get_initial_update();
+                if initial_update.is_some() {
+                    let cluster_version = self.cluster_version.max(context.cluster_version);
+                    Feature::ChangeFeed.check_enabled(cluster_version, "change_retention_s")?;
+                    validate_range(
+                        "change_retention_s",
+                        options.change_retention_s,
+                        0,
+                        zonemeta_protocol::limits::MAX_CHANGE_RETENTION_S,
+                    )?;
+                }
                 let mut entry =
                     catalog.create_bucket(name, *stripe_count, *creation_token, *options, created_at)?;
+                if let (Some(entry), Some(update)) = (&mut entry, &initial_update) {
+                    crate::bucket_updates::begin_initial_update(entry, update)?;
+                }
                 entry.iter_mut().for_each(|entry| self.inherit_fences(entry));
                 (name, entry)
             }
@@ -392,6 +406,9 @@ impl ControlMachine {
             )
         };
         entry.signature = entry.current.as_ref().map(sign_bucket).unwrap_or_default();
+        if entry.updates.pending.as_ref().is_some_and(|settings| settings.is_initial) {
+            entry.signature = self.signing_key.sign_initializing_bucket(entry.signature);
+        }
         self.resumptions.update_entry(now, &entry);
         self.catalog.insert_entry(entry);
     }

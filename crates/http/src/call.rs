@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_client::{Client, Options};
-use zonemeta_protocol::{Error, Operation};
+use zonemeta_protocol::{Error, Operation, ReadChanges};
 use zonemeta_transport::Role;
 
 use crate::response::{BatchResult, SuccessBody};
@@ -29,6 +29,15 @@ impl Call {
             Call::Batch(requests) => (None, &requests[..]),
         };
         single.into_iter().chain(batch.iter().flatten())
+    }
+
+    pub(crate) fn find_waiting_read(&self) -> Option<&ReadChanges> {
+        match self {
+            Call::Single(operation) if let Operation::ReadChanges(read) = &**operation => {
+                (read.wait_ms > 0).then_some(read)
+            }
+            _ => None,
+        }
     }
 
     pub(crate) fn is_read(&self) -> bool {

@@ -104,9 +104,12 @@ async fn serve_call(
 ) -> Result<EncodedBody, Error> {
     let body_bytes = request_body.len();
     get_budgets().call_memory.check_body_size(&request_body, &connection.retry_filter)?;
-    let (call, timeout) = parse_call(&request_body)?;
+    let (mut call, timeout) = parse_call(&request_body)?;
     drop(request_body);
     let mut timeout = connection.compute_remaining_time(timeout)?;
+    if let Some(read) = call.find_waiting_read() {
+        call = Box::pin(operations::wait_for_change(connection, read.clone(), &mut timeout)).await?;
+    }
     let reservation = get_budgets().call_memory.reserve_memory(&call, &mut timeout).await;
     connection.retry_filter.record_reservation(body_bytes, &call, reservation.is_err());
     let _permits = reservation?;

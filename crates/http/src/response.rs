@@ -64,6 +64,7 @@ pub enum SuccessBody {
     Garbage(GarbagePage),
     Hold(GarbageHold),
     Holds(GarbageHolds),
+    Changes(crate::operations::ChangePageBody),
     /// In request order.
     Batch {
         results: Vec<BatchResult>,
@@ -166,6 +167,7 @@ impl SuccessBody {
             Output::Garbage(page) => SuccessBody::Garbage(page),
             Output::GarbageHold(hold) => SuccessBody::Hold(hold),
             Output::GarbageHolds(holds) => SuccessBody::Holds(holds),
+            Output::Changes(page) => SuccessBody::Changes(page.into()),
             Output::Outcome(outcome) => SuccessBody::Outcome(outcome),
             Output::Shard(shard_id) => SuccessBody::Shard { shard_id },
             Output::Status(status) => SuccessBody::Status(status),

@@ -51,6 +51,8 @@ impl LoadMeter {
     #[inline]
     pub fn record_request(&mut self, now: MonotonicTime, request: &ShardRequest) {
         let load = match request {
+            // Its position is the start of a range, which no split divides.
+            ShardRequest::ReadChangeLog(_) => return,
             ShardRequest::Scan(scan) => {
                 SCAN_LOOKUP_COUNT + u64::from(scan.max_entries.min(1000)) / SCAN_ENTRIES_PER_LOOKUP
             }

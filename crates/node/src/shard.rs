@@ -155,9 +155,11 @@ impl Shard {
             }
             return Ok(());
         }
+        let may_propose =
+            admitted.caller.is_mutation || matches!(admitted.request, ShardRequest::ReadChangeLog(_));
         if let Some(service) = &mut self.service
             && !service.is_blocked_by_split(&admitted.request)
-            && !(admitted.caller.is_mutation && self.replica.is_transferring())
+            && !(may_propose && self.replica.is_transferring())
             && (is_confirmed || self.replica.is_quorum_responsive(context))
         {
             if is_confirmed || matches!(admitted.request, ShardRequest::Write(_)) {

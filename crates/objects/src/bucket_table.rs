@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 use zonemeta_protocol::{
-    BucketDescriptor, BucketId, BucketLayout, BucketState, BucketStatus, Position, PositionRange, codec,
+    BucketDescriptor, BucketId, BucketLayout, BucketState, BucketStatus, CommitStamp, Position,
+    PositionRange, codec,
 };
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
 
+use crate::change_feed::LogState;
 use crate::machine::ObjectMachine;
 use crate::pipeline::{Sequence, Sequenced};
 use crate::reconciliation::ReconciledState;
@@ -27,6 +29,8 @@ struct StoredBucket {
     status_sequence: Sequence,
     /// Of the stripes that have a row.
     slots: SmallVec<[u16; 8]>,
+    /// Above the stamp of every change of the bucket that this machine has logged.
+    log_end: CommitStamp,
 }
 
 /// Includes unapplied changes.
@@ -35,6 +39,7 @@ pub(crate) struct BucketTable {
     /// Only the buckets whose deletion was ever attempted, or whose settings have changed.
     stored: BTreeMap<BucketId, StoredBucket>,
     pub retention: RetentionTable,
+    pub log_state: LogState,
     pub reconciled: Sequenced<ReconciledState>,
     /// Whether the shard has provisional fences, or settings that a recovered controller may lack.
     pub may_differ_from_catalog: bool,
@@ -49,6 +54,10 @@ impl BucketTable {
                 // A row at another position is that of a failed or lost split.
                 if *key == *ReconciledState::encode_row_key(&range.start) {
                     table.reconciled.value = codec::decode(value)?;
+                }
+            } else if LogState::is_own_row(key) {
+                if *key == *LogState::encode_row_key(&range.start) {
+                    table.log_state = codec::decode::<codec::Tagged<_>>(value)?.0;
                 }
             } else if RetentionTable::is_own_row(key) {
                 table.retention.load_row(value)?;
@@ -74,7 +83,7 @@ impl BucketTable {
     pub fn remove_void_statuses(&mut self, catalog_era: u64) {
         self.stored.retain(|_, StoredBucket { descriptor, .. }| {
             if descriptor.status.get_era() < catalog_era {
-                *descriptor = std::mem::take(&mut descriptor.settings).into();
+                (descriptor.status, descriptor.was_deleted) = Default::default();
             }
             *descriptor != BucketDescriptor::default()
         });
@@ -83,6 +92,17 @@ impl BucketTable {
     #[inline]
     pub fn find_descriptor(&self, bucket_id: BucketId) -> Option<&BucketDescriptor> {
         self.stored.get(&bucket_id).map(|bucket| &bucket.descriptor)
+    }
+
+    pub fn get_log_end(&self, bucket_id: BucketId) -> CommitStamp {
+        self.stored.get(&bucket_id).map(|bucket| bucket.log_end).unwrap_or_default()
+    }
+
+    /// Returns the bucket's descriptor, which the table must have.
+    pub fn set_log_end(&mut self, bucket_id: BucketId, log_end: CommitStamp) -> &BucketDescriptor {
+        let bucket = self.stored.get_mut(&bucket_id).expect("the table has the bucket");
+        bucket.log_end = log_end;
+        &bucket.descriptor
     }
 
     /// Iterates in the order of IDs, from `first_id`.
@@ -131,16 +151,18 @@ impl ObjectMachine {
         descriptor: &BucketDescriptor,
     ) {
         let catalog_era = self.buckets.reconciled.value.catalog.era;
-        let bucket = self.buckets.stored.get_mut(&bucket_id).expect("the table has the bucket");
-        let mut merged = bucket.descriptor.clone();
+        let previous = self.buckets.stored[&bucket_id].descriptor.clone();
+        let mut merged = previous.clone();
         if descriptor.status.get_era() < catalog_era {
             merged.settings.merge_settings(&descriptor.settings);
         } else {
             merged.merge_descriptor(descriptor);
         }
-        if merged == bucket.descriptor {
+        if merged == previous {
             return;
         }
+        self.record_descriptor_change(&previous, &mut merged);
+        let bucket = self.buckets.stored.get_mut(&bucket_id).expect("the table has the bucket");
         let (sequence, batch) = self.pipeline.open_proposal();
         let value = merged.encode_row(bucket_id);
         for &slot in &bucket.slots {

@@ -16,6 +16,9 @@ use crate::validation::get_bucket_id;
 /// The controller has raised the cluster version, and this node learns of that within a heartbeat.
 const UPGRADE_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 100 };
 
+/// The creator of the bucket, or else the controller, is sending its initial settings to the shards.
+pub(crate) const INITIALIZATION_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 25 };
+
 pub(crate) struct EmptinessCheck {
     reply_id: ReplyId,
     layout: BucketLayout,
@@ -44,6 +47,12 @@ impl ObjectMachine {
         (self.buckets.reconciled.value.shard_era > 0
             && self.buckets.get_status(bucket_id).value.state != BucketState::Open)
             .then_some(Rejection::BucketFenced)
+    }
+
+    /// Whether a bucket that was created with an update is still without any settings here.
+    pub(crate) fn lacks_initial_settings(&self, bucket_id: BucketId) -> bool {
+        self.buckets.find_descriptor(bucket_id).is_none_or(|descriptor| descriptor.settings.generation == 0)
+            && self.buckets.get_status(bucket_id).value.state != BucketState::Deleted
     }
 
     /// Replaces the stale settings of a write. Call before its rows are read, and before it is evaluated.
@@ -86,6 +95,7 @@ impl ObjectMachine {
                 {
                     return context.effects.responses.push((reply_id, Err(UPGRADE_REJECTION)));
                 }
+                self.advance_commit_clock(context);
                 self.merge_descriptor(layout, &descriptor);
                 self.report_bucket(context, reply_id, layout);
             }

@@ -10,6 +10,7 @@
 //! | `relocated_bytes` | What a record keeps so that no put undoes a relocation |
 //! | `records`, `versions`, `imports`, `uploads` | The evaluation of each kind of write |
 //! | `key_change` | The row changes of every change of a key's versions and parts |
+//! | `change_feed`, `commit_clock` | The log of those changes, and the replicated clock that orders it |
 //! | `version_counter` | The next version, and the recovery epoch that bounds it |
 //! | `garbage`, `garbage_scan`, `garbage_ages`, `extents` | Listing and acknowledgement of released locations |
 //! | `retention_policy` | Garbage holds, and the retention periods of the cluster |
@@ -27,6 +28,8 @@
 mod bucket_table;
 mod buckets;
 mod bulk_scan;
+mod change_feed;
+mod commit_clock;
 mod conditions;
 mod descriptor_exchange;
 mod digest;
@@ -68,6 +71,7 @@ mod versions;
 mod write;
 
 pub use bucket_table::copy_stripe_rows;
+pub use change_feed::ChangeLogBudget;
 pub use machine::{ObjectMachine, ObjectSettings};
 pub use machine_state::{build_state_without_rows, recover_machine_state};
 pub use memory::RequestMemory;

@@ -18,7 +18,9 @@ use zonemeta_replication::{
 use zonemeta_storage::{CachedRead, RowReader, StorageResult};
 
 use crate::bucket_table::BucketTable;
-use crate::buckets::EmptinessCheck;
+use crate::buckets::{EmptinessCheck, INITIALIZATION_REJECTION};
+use crate::change_feed::{ChangeLogBudget, LogTail};
+use crate::commit_clock::CommitClock;
 use crate::directory_cache::DirectoryCache;
 use crate::empty_ranges::{EmptyRanges, WatchId};
 use crate::garbage::GarbageScan;
@@ -47,6 +49,7 @@ pub struct ObjectSettings {
     pub garbage_grace_period: Duration,
     pub signing_key: SigningKey,
     pub memory: RequestMemory,
+    pub log_budget: ChangeLogBudget,
 }
 
 pub(crate) enum ReadResult {
@@ -140,6 +143,9 @@ pub struct ObjectMachine {
     /// See [`MachineState::tombstones_since_ms`].
     pub(crate) tombstones_since_ms: Option<u64>,
     pub(crate) clock: ShardClock,
+    pub(crate) commit_clock: CommitClock,
+    pub(crate) log_tail: LogTail,
+    pub(crate) log_budget: ChangeLogBudget,
     pub(crate) garbage_grace_period_ms: u64,
     pub(crate) policy: Sequenced<StoredPolicy>,
     pub(crate) pipeline: Pipeline,
@@ -179,7 +185,10 @@ impl ObjectMachine {
             clock: ShardClock::new(state.time, settings.outcome_retention),
             garbage_grace_period_ms: settings.garbage_grace_period.as_millis() as u64,
             policy: Sequenced::default(),
-            pipeline: Pipeline::new(state.time),
+            pipeline: Pipeline::new(state.time, state.extension.stamp),
+            commit_clock: CommitClock::new(state.extension.stamp),
+            log_tail: LogTail::new(state.extension.log_end),
+            log_budget: settings.log_budget,
             in_flight_records: InFlightRows::new(),
             in_flight_outcomes: InFlightRows::new(),
             empty_ranges: EmptyRanges::default(),
@@ -209,12 +218,22 @@ impl ObjectMachine {
     pub(crate) fn advance_clock(&mut self, context: &MachineContext<'_>) {
         let unapplied_since_ms = self.pipeline.record_open_times(self.clock.time.now_ms);
         self.clock.advance_time(context.now.monotonic, context.median_clock, unapplied_since_ms);
+        self.advance_commit_clock(context);
+    }
+
+    pub(crate) fn advance_commit_clock(&mut self, context: &MachineContext<'_>) {
+        self.commit_clock.advance_time(context.now, context.median_clock, self.clock.time.now_ms);
     }
 
     fn seal_proposal(&mut self) {
+        self.finish_log_row();
         self.pipeline.seal_proposal(&MachineState {
             version_counter: self.version_counter,
-            extension: StateExtension { epoch: self.epoch },
+            extension: StateExtension {
+                epoch: self.epoch,
+                stamp: self.commit_clock.get_next_stamp(),
+                log_end: self.log_tail.end,
+            },
             legacy_version_counter: self.legacy_version_counter,
             tombstones_since_ms: self.tombstones_since_ms,
             time: self.clock.time,
@@ -283,6 +302,7 @@ impl ObjectMachine {
             ShardRequest::Get { position } => serve_get(context, &self.memory, reply_id, &position)?,
             ShardRequest::Query { position, query } => self.start_query(context, reply_id, position, query),
             ShardRequest::Scan(scan) => self.start_scan(context, reply_id, scan),
+            ShardRequest::ReadChangeLog(request) => self.start_log_read(context, reply_id, request),
             ShardRequest::BulkScan(scan) => self.start_bulk_scan(context, reply_id, *scan),
             ShardRequest::Write(WriteRequest {
                 position,
@@ -295,15 +315,18 @@ impl ObjectMachine {
                 is_recreated,
                 bucket_created_at_s,
             }) => {
-                let is_signed = signature
-                    == self.signing_key.sign_bucket(
-                        get_bucket_id(&position),
-                        signature.stripes,
-                        version_base,
-                        is_versioned,
-                    );
+                let bucket_id = get_bucket_id(&position);
+                let expected =
+                    self.signing_key.sign_bucket(bucket_id, signature.stripes, version_base, is_versioned);
+                let is_initializing =
+                    signature != expected && signature == self.signing_key.sign_initializing_bucket(expected);
+                if is_initializing && self.lacks_initial_settings(bucket_id) {
+                    context.effects.responses.push((reply_id, Err(INITIALIZATION_REJECTION)));
+                    return Ok(());
+                }
+                let is_signed = signature == expected || is_initializing;
                 if is_signed && is_versioned {
-                    self.merge_signed_versioning(get_bucket_id(&position), signature.stripes);
+                    self.merge_signed_versioning(bucket_id, signature.stripes);
                 }
                 let action = KeyAction::Write(KeyWrite {
                     condition,
@@ -453,6 +476,7 @@ impl StateMachine for ObjectMachine {
                 Waiter::BucketReport(reply_id, layout) => self.report_bucket(context, reply_id, layout),
                 Waiter::Lookup(lookup) => lookup.start_job(context, self.memory.clone()),
                 Waiter::Operation(operation) => context.effects.operations.push(*operation),
+                Waiter::LogRead(reply_id, request) => self.serve_log_read(context, reply_id, request),
                 Waiter::Memory(reservation) => drop(reservation),
             }
         }
@@ -468,6 +492,7 @@ impl StateMachine for ObjectMachine {
             self.copy_descriptor(start);
             self.write_reconciled_state(start);
             self.write_policy_row(start);
+            self.link_child_log(start);
             self.write_retention_row(start);
         }
         is_loaded
@@ -479,6 +504,7 @@ impl StateMachine for ObjectMachine {
         let unreplicated_ms = self.clock.time.now_ms - self.pipeline.get_applied_time().now_ms;
         self.tick_policy(context);
         self.advance_sweep(context);
+        self.trim_log(context);
         self.directories.handle_tick();
         if (self.needs_reconciliation(context) || self.buckets.may_differ_from_catalog)
             && self.start_loading(context)

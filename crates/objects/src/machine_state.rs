@@ -1,8 +1,8 @@
 //! The counters that a shard stores with its applied index, outside its rows.
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::RecoveryEpoch;
 use zonemeta_protocol::codec::{self, Tagged};
+use zonemeta_protocol::{CommitStamp, RecoveryEpoch};
 use zonemeta_storage::StorageResult;
 
 use crate::shard_time::ShardTime;
@@ -31,6 +31,10 @@ pub(crate) struct MachineState {
 pub(crate) struct StateExtension {
     /// The latest epoch that the shard was told to enter. `None` while it assigns versions as 0.3.0 does.
     pub epoch: Option<RecoveryEpoch>,
+    /// The lowest stamp that the commit clock can still assign.
+    pub stamp: CommitStamp,
+    /// Above the stamp of every logged change.
+    pub log_end: CommitStamp,
 }
 
 impl MachineState {

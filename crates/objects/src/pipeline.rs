@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use zonemeta_protocol::{BucketLayout, Operation, Rejection, Reply};
+use zonemeta_protocol::{BucketLayout, ChangeLogRequest, CommitStamp, Operation, Rejection, Reply};
 use zonemeta_replication::{MachineEffects, Proposal, ReplyId};
 use zonemeta_storage::WriteBatchBuilder;
 
@@ -44,6 +44,7 @@ pub(crate) enum Waiter {
     Response(ReplyId, Result<Reply, Rejection>),
     BucketReport(ReplyId, BucketLayout),
     Operation(Box<Operation>),
+    LogRead(ReplyId, Box<ChangeLogRequest>),
     /// Its read job starts once the earlier writes of its key are applied.
     Lookup(Box<Lookup>),
     Memory(Reservation),
@@ -55,6 +56,7 @@ struct Unapplied {
     opened_at_ms: Option<u64>,
     /// Set when the proposal is sealed.
     time: ShardTime,
+    stamp: CommitStamp,
     waiters: Vec<Waiter>,
 }
 
@@ -62,6 +64,7 @@ struct Unapplied {
 pub(crate) struct Pipeline {
     applied: Sequence,
     applied_time: ShardTime,
+    applied_stamp: CommitStamp,
     /// The proposals after `applied`, in order. Only the last can be open.
     unapplied: VecDeque<Unapplied>,
     open_batch: Option<WriteBatchBuilder>,
@@ -69,10 +72,11 @@ pub(crate) struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new(applied_time: ShardTime) -> Pipeline {
+    pub fn new(applied_time: ShardTime, applied_stamp: CommitStamp) -> Pipeline {
         Pipeline {
             applied: Sequence::APPLIED,
             applied_time,
+            applied_stamp,
             unapplied: VecDeque::new(),
             open_batch: None,
             sealed: VecDeque::new(),
@@ -85,6 +89,11 @@ impl Pipeline {
 
     pub fn get_applied_time(&self) -> ShardTime {
         self.applied_time
+    }
+
+    /// Every change below this stamp is applied, and no other.
+    pub fn get_applied_stamp(&self) -> CommitStamp {
+        self.applied_stamp
     }
 
     pub fn get_last_sequence(&self) -> Sequence {
@@ -123,7 +132,7 @@ impl Pipeline {
 
     pub fn seal_proposal(&mut self, state: &MachineState) {
         if let (Some(mut batch), Some(unapplied)) = (self.open_batch.take(), self.unapplied.back_mut()) {
-            unapplied.time = state.time;
+            (unapplied.time, unapplied.stamp) = (state.time, state.extension.stamp);
             self.sealed
                 .push_back(Proposal { batch: batch.take_batch(), machine_state: state.encode().into() });
         }
@@ -168,7 +177,7 @@ impl Pipeline {
     pub fn advance_applied(&mut self) -> Vec<Waiter> {
         let unapplied = self.unapplied.pop_front().expect("handle_applied follows take_proposal");
         self.applied.0 += 1;
-        self.applied_time = unapplied.time;
+        (self.applied_time, self.applied_stamp) = (unapplied.time, unapplied.stamp);
         unapplied.waiters
     }
 }

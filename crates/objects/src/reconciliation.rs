@@ -100,6 +100,7 @@ impl ObjectMachine {
         } else if order.is_gt() {
             self.reconcile_retention(&catalog);
         }
+        self.advance_commit_clock(context);
         let report = (catalog.era, self.merge_page(&catalog, &page));
         // Those changes can take several proposals, so the row that ends the reconciliation follows them.
         if order.is_gt() && page.next_id.is_none() {
@@ -119,6 +120,7 @@ impl ObjectMachine {
                 sequence,
             };
             self.write_reconciled_state(&self.range.start.clone());
+            self.discard_log(context);
             self.seal_full_proposal();
         }
         self.report_reconciliation(context, Some(report));

@@ -97,9 +97,13 @@ pub(crate) fn replace_relocated_bytes(value: &[u8], relocated: &RelocatedBytes) 
     Ok(finish_row([record, &extension].concat(), &Trailer { digest, ..trailer }))
 }
 
+pub(crate) fn find_packed_record(value: &[u8]) -> StorageResult<&[u8]> {
+    Ok(split_row(value)?.0)
+}
+
 /// Returns the packed record in a row, without copying it.
 pub(crate) fn slice_record(mut value: Bytes) -> StorageResult<EncodedRecord> {
-    value.truncate(split_row(&value)?.0.len());
+    value.truncate(find_packed_record(&value)?.len());
     Ok(value)
 }
 

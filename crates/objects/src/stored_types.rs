@@ -2,6 +2,7 @@
 
 use zonemeta_protocol::{WriteFailure, WriteOutcome, declare_stored_types};
 
+use crate::change_feed::LogState;
 use crate::machine_state::{MachineState, StateExtension};
 use crate::reconciliation::ReconciledState;
 use crate::record_row::{StoredDigest, Trailer};
@@ -17,6 +18,7 @@ declare_stored_types!(
     [
         CollectedBounds,
         Garbage,
+        LogState,
         MachineState,
         ReconciledState,
         StateExtension,

@@ -46,6 +46,7 @@ fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
         ShardRequest::EnterEpoch { .. } => return Ok(()),
         ShardRequest::SetRetention(request) => return request.policy.periods.validate(),
         ShardRequest::Scan(scan) => return validate_scan(scan),
+        ShardRequest::ReadChangeLog(request) => return request.validate(),
         ShardRequest::BulkScan(scan) => return validate_bulk_scan(scan),
         ShardRequest::SetBucketState { layout, .. } => {
             return validate_range("stripe_count", layout.stripe_count, 1, MAX_STRIPE_COUNT);

@@ -58,7 +58,7 @@ impl ObjectMachine {
 
     /// Returns a version that no write at `position` has exceeded.
     #[inline]
-    fn compute_last_version(&self, position: &Position, version_base: u64) -> u64 {
+    pub(crate) fn compute_last_version(&self, position: &Position, version_base: u64) -> u64 {
         if self.epoch.is_some() {
             return self.version_counter.max(version_base);
         }

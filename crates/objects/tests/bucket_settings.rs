@@ -6,7 +6,8 @@ use common::*;
 use zonemeta_protocol::BucketState::{Deleted, Fenced};
 use zonemeta_protocol::*;
 
-const VERSIONED: BucketSettings = BucketSettings { generation: 5, versioning: true };
+const VERSIONED: BucketSettings =
+    BucketSettings { generation: 5, versioning: true, feed: None, is_initial: false };
 
 fn build_update(layout: BucketLayout) -> ShardRequest {
     let command = BucketCommand::MergeDescriptor(VERSIONED.into());

@@ -71,6 +71,7 @@ impl ShardRequest {
         match self {
             ShardRequest::Get { .. } | ShardRequest::Scan(_) | ShardRequest::Query { .. } => Access::Read,
             ShardRequest::BulkScan(_) => Access::Read,
+            ShardRequest::ReadChangeLog(_) => Access::Read,
             ShardRequest::GetOutcome { .. } | ShardRequest::AcknowledgeGarbage { .. } => Access::Write,
             ShardRequest::Bucket(request) if request.command == crate::BucketCommand::GetSettings => {
                 Access::Read

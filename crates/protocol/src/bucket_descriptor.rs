@@ -52,6 +52,8 @@ pub struct BucketDescriptor {
     /// Whether `status` is a provisional fence that has replaced [`BucketState::Deleted`].
     pub was_deleted: bool,
     pub settings: BucketSettings,
+    /// Each shard sets its own when it turns the change feed on.
+    pub feed_start: crate::FeedStart,
 }
 
 impl BucketDescriptor {
@@ -64,6 +66,7 @@ impl BucketDescriptor {
             (self.status, self.was_deleted) = (other.status, other.was_deleted);
         }
         self.settings.merge_settings(&other.settings);
+        self.feed_start = self.feed_start.max(other.feed_start);
     }
 }
 
@@ -112,11 +115,11 @@ mod tests {
             BucketStatus { attempt: 3, state: Deleted }.into(),
             BucketStatus { state: Fenced, ..status }.into(),
             status.into(),
-            BucketSettings { generation: 5, versioning: true }.into(),
-            BucketSettings { generation: 9, versioning: false }.into(),
+            BucketSettings { generation: 5, versioning: true, ..Default::default() }.into(),
+            BucketSettings { generation: 9, ..Default::default() }.into(),
         ];
-        let settings = BucketSettings { generation: 9, versioning: true };
-        let expected = BucketDescriptor { status, was_deleted: false, settings };
+        let settings = BucketSettings { generation: 9, versioning: true, ..Default::default() };
+        let expected = BucketDescriptor { status, settings, ..Default::default() };
         for (start, step) in (0..5).flat_map(|start| (1..5).map(move |step| (start, step))) {
             let mut merged = BucketDescriptor::default();
             (0..7).for_each(|index| merged.merge_descriptor(&copies[(start + index * step) % 5]));

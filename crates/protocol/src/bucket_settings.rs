@@ -8,6 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{MAX_CHANGE_RETENTION_S, validate_range};
 use crate::{CONTROLLER_COUNTS_PER_ERA, Error};
 
 /// Requires the tagged encoding.
@@ -18,6 +19,18 @@ pub struct BucketSettings {
     pub generation: u64,
     /// Whether puts and deletes keep the previous versions of a key.
     pub versioning: bool,
+    /// `None` while the change feed is off.
+    pub feed: Option<FeedSettings>,
+    /// Whether the update is part of the bucket's creation. No shard accepts a write before it has these settings.
+    pub is_initial: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FeedSettings {
+    /// The bucket's name. Each change stores it, because changes can outlive the catalog's entry.
+    pub bucket: String,
+    pub retention_s: u64,
 }
 
 /// What the catalog holds of the updates of one bucket.
@@ -36,6 +49,8 @@ pub struct UpdateState {
 pub struct BucketUpdate {
     /// Can be turned on, and not off.
     pub versioning: Option<bool>,
+    /// How long the change feed keeps each change. 0 turns it off.
+    pub change_retention_s: Option<u64>,
 }
 
 impl BucketSettings {
@@ -44,15 +59,21 @@ impl BucketSettings {
         self.generation / CONTROLLER_COUNTS_PER_ERA
     }
 
-    /// Returns the settings after `update`, with the same `generation`.
-    pub fn apply_update(&self, update: &BucketUpdate) -> Result<BucketSettings, Error> {
-        let BucketUpdate { versioning } = *update;
+    /// Returns the settings of `bucket` after `update`, with the same `generation`.
+    pub fn apply_update(&self, bucket: &str, update: &BucketUpdate) -> Result<BucketSettings, Error> {
+        let BucketUpdate { versioning, change_retention_s } = *update;
+        validate_range("change_retention_s", change_retention_s.unwrap_or(0), 0, MAX_CHANGE_RETENTION_S)?;
         if self.versioning && versioning == Some(false) {
             return Err(Error::invalid_argument(
                 "versioning is false, and the bucket has versioning; it can be turned on, but not off",
             ));
         }
-        Ok(BucketSettings { generation: self.generation, versioning: versioning.unwrap_or(self.versioning) })
+        let feed = match change_retention_s {
+            None => self.feed.clone(),
+            Some(0) => None,
+            Some(retention_s) => Some(FeedSettings { bucket: bucket.to_owned(), retention_s }),
+        };
+        Ok(BucketSettings { versioning: versioning.unwrap_or(self.versioning), feed, ..*self })
     }
 
     /// Keeps the higher `generation`. Versioning stays on even if that lacks it, as one from a recovered controller can:

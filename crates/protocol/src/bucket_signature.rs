@@ -48,6 +48,15 @@ impl SigningKey {
         SigningKey(SipHasher24::new_with_key(&xxhash_rust::xxh3::xxh3_128(secret).to_le_bytes()))
     }
 
+    /// Returns the form of `signature` that a shard accepts only once it has the bucket's initial settings.
+    pub fn sign_initializing_bucket(&self, signature: BucketSignature) -> BucketSignature {
+        // Longer than any message of `sign_bucket`.
+        BucketSignature {
+            digest: self.0.hash([signature.digest; 4].as_flattened()).to_le_bytes(),
+            ..signature
+        }
+    }
+
     pub fn sign_bucket(
         &self,
         bucket_id: BucketId,

@@ -24,7 +24,7 @@ pub enum DeletionPhase {
     Aborting,
 }
 
-/// The properties of a new bucket, besides its stripe count. Only `versioning` can change later.
+/// The properties of a new bucket, besides its stripe count. Those of a [`BucketUpdate`] can change later.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketOptions {
     /// Whether puts and deletes keep the previous versions of a key.
@@ -33,6 +33,17 @@ pub struct BucketOptions {
     pub version_floor: u64,
     /// See [`BucketLayout::stripe_depth`].
     pub stripe_depth: u8,
+    /// See [`BucketUpdate::change_retention_s`].
+    #[serde(default, with = "codec::tagged_only")]
+    pub change_retention_s: u64,
+}
+
+impl BucketOptions {
+    /// Returns the settings that no write carries, so that the shards must store them before the first one.
+    pub fn get_initial_update(&self) -> Option<BucketUpdate> {
+        let change_retention_s = Some(self.change_retention_s);
+        (self.change_retention_s > 0).then(|| BucketUpdate { change_retention_s, ..BucketUpdate::default() })
+    }
 }
 
 /// One bucket, from its creation to its deletion.

@@ -29,6 +29,7 @@ pub const MAX_REQUEST_CONTENT_BYTES: usize = MAX_REQUEST_BYTES - (4 << 10);
 pub const DEFAULT_STRIPE_COUNT: u16 = 16;
 pub const MAX_STRIPE_COUNT: u16 = 1024;
 pub const MAX_STRIPE_DEPTH: u8 = 16;
+pub const MAX_CHANGE_RETENTION_S: u64 = 366 * 24 * 3600;
 pub const MAX_PAGE_ENTRIES: u32 = 1000;
 /// The highest [`crate::ScanRequest::max_content_bytes`].
 pub const MAX_SCAN_CONTENT_BYTES: u32 = 1 << 20;

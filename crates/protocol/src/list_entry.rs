@@ -153,6 +153,7 @@ impl Reply {
             Reply::Parts(Some(page)) => {
                 sum_sizes(&page.parts, |part| estimate_location_bytes(&part.locations))
             }
+            Reply::ChangeLog(reply) if let crate::ChangeLogReply::Page(page) = &**reply => page.changes.len(),
             Reply::Locations(locations) => estimate_location_bytes(locations),
             Reply::Map(map) => {
                 sum_sizes(&map.shards, get_range_bytes) + sum_sizes(&map.nodes, |node| node.address.len())

@@ -44,7 +44,7 @@ struct Shape<'a> {
     names: &'a [u8],
 }
 
-fn serialize_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+pub(crate) fn serialize_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)
 }
 
@@ -234,6 +234,17 @@ impl<'a> PackedRecord<'a> {
     pub fn decode_size_and_checksum(&self) -> Result<(u64, HexBytes), DecodeError> {
         let Some((shape, mut input)) = self.content else { return Ok(Default::default()) };
         input.take_size_and_checksum(shape)
+    }
+
+    /// Estimates the memory that the decoded content owns, without decoding it.
+    pub fn estimate_content_bytes(&self) -> Result<usize, DecodeError> {
+        let Some((shape, mut input)) = self.content else { return Ok(0) };
+        let location_count: u16 = match shape.locations {
+            LocationShape::Uniform { count, .. } => count,
+            LocationShape::Mixed => input.take_size_and_checksum(shape).and_then(|_| input.take_field())?,
+        };
+        let metadata_bytes = shape.names.len() * size_of::<String>();
+        Ok(usize::from(location_count) * size_of::<Location>() + metadata_bytes + input.0.len())
     }
 
     pub fn decode_locations(&self) -> Result<Vec<Location>, DecodeError> {

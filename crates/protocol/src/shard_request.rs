@@ -165,6 +165,7 @@ pub enum ShardRequest {
     },
     /// Returns `Done`.
     SetRetention(Box<crate::SetRetention>),
+    ReadChangeLog(Box<crate::ChangeLogRequest>),
     /// Returns `BulkPage`.
     BulkScan(Box<crate::BulkScan>),
 }
@@ -182,6 +183,7 @@ impl ShardRequest {
             | ShardRequest::AcknowledgeGarbage { position, .. }
             | ShardRequest::SetBucketState { position, .. } => Some(position),
             ShardRequest::SetRetention(request) => Some(&request.position),
+            ShardRequest::ReadChangeLog(request) => Some(request.get_position()),
             ShardRequest::Scan(scan) => Some(&scan.range.start),
             ShardRequest::BulkScan(scan) => Some(&scan.range.start),
             ShardRequest::Bucket(request) => Some(&request.position),

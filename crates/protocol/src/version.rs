@@ -39,6 +39,8 @@ pub enum Feature {
     /// `update_bucket`, and the descriptors in a reconciliation.
     BucketSettings,
     BulkScans,
+    /// Also the commit clock in a shard's machine state.
+    ChangeFeed,
     RecoveryEpochs,
     /// A fence raises the version of the node that stores it.
     RecoveryFences,

@@ -126,6 +126,7 @@ fn has_control_request(request: &ControlRequest) -> bool {
     use ControlRequest::*;
     match request {
         Placement(request) => has_placement_request(request),
+        CreateBucket { options, .. } if options.get_initial_update().is_some() => false,
         GetBucket { .. } | CreateBucket { .. } | ListBuckets { .. } | ListChanges { .. } => true,
         BeginDeletion { .. } | DecideDeletion { .. } | FinishDeletion { .. } | PurgeBucket { .. } => true,
         FenceRequest { .. }

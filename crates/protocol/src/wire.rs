@@ -206,6 +206,7 @@ pub enum Reply {
     EmptyDisk(crate::DiskId),
     RecoveryState(Box<crate::RecoveryState>),
     DeleteMarker(Box<crate::ObjectVersion>),
+    ChangeLog(Box<crate::ChangeLogReply>),
     BulkPage(Box<crate::BulkPage>),
 }
 

@@ -9,13 +9,12 @@
 //! | | 3 | Cluster settings |
 //! | | 4 | Usage counters |
 //! | | 5 | The progress of lifecycle rules |
-//! | | 6 | The state of the change feed |
+//! | | 6 | The log of changes, by stamp |
 //! | [`SHARD_FAMILY`] of the controller | 32 to 35 | Bucket settings |
 //! | | 36 to 39 | Garbage holds and cluster settings |
 //! | | 40 to 43 | Recovery epochs |
 //! | | 44 to 47 | Retired nodes and failure domains |
 //! | | 48 to 51 | Credentials |
-//! | 9 | | Changes, by shard ID and sequence |
 
 use std::ops::RangeInclusive;
 
@@ -27,6 +26,7 @@ pub const REPLICA_FAMILY: u8 = zonemeta_storage::LOCAL_ROW_PREFIX;
 /// Replicated rows that belong to a shard as a whole, keyed by shard ID and a suffix. A split leaves them
 /// with the parent.
 pub const SHARD_FAMILY: u8 = 1;
+pub const CHANGE_LOG_SUFFIX: u8 = 6;
 /// Replicated rows that belong to an object key, keyed by its position and optionally `0x00` and a suffix.
 /// They contain no shard ID, so a split moves no row.
 pub const POSITION_FAMILIES: RangeInclusive<u8> = 2..=8;

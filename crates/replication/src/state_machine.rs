@@ -88,7 +88,7 @@ pub struct MachineContext<'a> {
     pub cluster_version: u32,
     /// The latest era of the controller that the node knows.
     pub controller_era: u64,
-    /// Holds every applied entry. Only [`Engine::get_cached`] and [`Engine::create_snapshot`] may be called.
+    /// Holds every applied entry. Only the reads that never wait for the disk may be called.
     pub engine: &'a Arc<dyn Engine>,
     pub effects: &'a mut MachineEffects,
 }

@@ -35,6 +35,10 @@ pub struct Invariants {
 }
 
 impl Invariants {
+    pub fn has_recovered_shard(&self) -> bool {
+        self.descriptors.values().any(|descriptor| descriptor.get_era() > 0)
+    }
+
     pub fn list_shard_ids(&self) -> impl Iterator<Item = ShardId> {
         self.map.iter().flat_map(|map| map.iter_groups()).map(|shard| shard.id)
     }

@@ -29,6 +29,8 @@ const RECENT_COUNT: usize = 12;
 pub struct Submission {
     operation: Operation,
     invoked_at: Nanos,
+    /// Set for a read of the change feed that no history records.
+    consumer_index: Option<usize>,
 }
 
 #[derive(Default)]
@@ -84,6 +86,7 @@ impl World {
             let options = self.generate_options();
             self.submit_application_operation(operation, options);
         }
+        self.poll_change_feeds();
         let delay = self.random.draw_uniform(0..=2 * self.scenario.operation_interval);
         self.queue.schedule_after(delay, Event::SubmitOperations);
     }
@@ -92,12 +95,16 @@ impl World {
         let client = self.random.choose_item(&self.workload.clients);
         tracing::debug!("client {client} submits {operation:?}");
         self.workload.outstanding_count += 1;
-        let submission = Submission { operation: operation.clone(), invoked_at: self.get_time() };
+        let submission =
+            Submission { operation: operation.clone(), invoked_at: self.get_time(), consumer_index: None };
         self.submit_operation(client, operation, options, Caller::Application(Box::new(submission)));
     }
 
     pub fn record_result(&mut self, submission: Submission, result: Result<Output, Error>) {
-        let Submission { operation, invoked_at } = submission;
+        let Submission { operation, invoked_at, consumer_index } = submission;
+        if let Some(index) = consumer_index {
+            return self.record_change_page(index, result);
+        }
         tracing::debug!("{operation:?} from {invoked_at} ns returns {result:?}");
         self.activity.add_count(result.as_ref().map_or_else(|error| error.code.as_str(), |_| "succeeded"), 1);
         let (invoked_at, completed_at) = (MonotonicTime(invoked_at), MonotonicTime(self.get_time()));

@@ -96,7 +96,7 @@ impl Gateway {
         let is_versioned = self.fetch_versioning(&input.bucket).await?;
         match status.as_ref().map(BucketVersioningStatus::as_str) {
             Some(BucketVersioningStatus::ENABLED) if !is_versioned => {
-                let update = BucketUpdate { versioning: Some(true) };
+                let update = BucketUpdate { versioning: Some(true), ..Default::default() };
                 self.client.update_bucket(&input.bucket, update).await.map_err(convert_error)?;
             }
             Some(BucketVersioningStatus::SUSPENDED) if is_versioned => {

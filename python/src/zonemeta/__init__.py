@@ -1,11 +1,20 @@
 """A client of the zonemeta object metadata store."""
 
 from zonemeta.client import Client, generate_request_id
-from zonemeta.errors import Error, NoSuchBucket, NoSuchKey, OutcomeUnknown, PreconditionFailed, RetryLater
+from zonemeta.errors import (
+    CursorExpired,
+    Error,
+    NoSuchBucket,
+    NoSuchKey,
+    OutcomeUnknown,
+    PreconditionFailed,
+    RetryLater,
+)
 from zonemeta.types import Delete, Get, Location, Outcome, PartReference, Put, Record, Relocate, UpdateMetadata, Written
 
 __all__ = [
     "Client",
+    "CursorExpired",
     "Delete",
     "Error",
     "Get",

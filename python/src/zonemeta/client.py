@@ -77,17 +77,30 @@ class Client:
         self.close()
 
     def create_bucket(
-        self, bucket: str, *, stripe_count: int | None = None, stripe_depth: int | None = None, versioning: bool = False
+        self,
+        bucket: str,
+        *,
+        stripe_count: int | None = None,
+        stripe_depth: int | None = None,
+        versioning: bool = False,
+        change_retention_s: int = 0,
     ) -> None:
         body = {"bucket": bucket, "stripe_count": stripe_count, "stripe_depth": stripe_depth, "versioning": versioning}
+        # A node of 0.3.0 refuses the field.
+        body.update({"change_retention_s": change_retention_s} if change_retention_s else {})
         self._execute_request("create_bucket", Request(body, is_write=True), dict)
 
     def get_bucket(self, bucket: str) -> types.Bucket:
         return self._execute_read("get_bucket", types.Bucket, bucket=bucket)
 
-    def update_bucket(self, bucket: str, *, versioning: bool | None = None) -> types.Bucket:
-        """Returns once no write can follow the previous settings. `versioning` can be turned on, and not off."""
-        body = {"bucket": bucket, "versioning": versioning}
+    def update_bucket(
+        self, bucket: str, *, versioning: bool | None = None, change_retention_s: int | None = None
+    ) -> types.Bucket:
+        """Returns once no write can follow the previous settings.
+
+        `versioning` can be turned on, and not off. A `change_retention_s` of 0 turns the change feed off.
+        """
+        body = {"bucket": bucket, "versioning": versioning, "change_retention_s": change_retention_s}
         return self._execute_request("update_bucket", Request(body, is_write=True), types.Bucket)
 
     def delete_bucket(self, bucket: str) -> None:
@@ -307,6 +320,46 @@ class Client:
     def list_garbage_holds(self) -> types.GarbageHolds:
         return self._execute_read("list_garbage_holds", types.GarbageHolds)
 
+    def read_changes(
+        self,
+        partition: str,
+        *,
+        cursor: str | None = None,
+        start_time: datetime | None = None,
+        max_changes: int | None = None,
+        wait_ms: int = 0,
+    ) -> types.ChangePage:
+        """Returns one page. `wait_ms` extends the timeout, and `start_time` needs a time zone."""
+        start = {"cursor": cursor, "start_time": start_time}
+        request = Request(
+            {"partition": partition, **start, "max_changes": max_changes, "wait_ms": wait_ms}, is_write=False
+        )
+        return self._execute_request("read_changes", request, types.ChangePage, max(wait_ms, 0) / 1000)
+
+    def paginate_changes(
+        self,
+        partition: str,
+        *,
+        cursor: str | None = None,
+        start_time: datetime | None = None,
+        max_changes: int | None = None,
+        wait_ms: int = 1000,
+    ) -> Iterator[types.ChangePage]:
+        """Follows the cursors without end. An idle partition yields an empty page every `wait_ms`."""
+        while True:
+            page = self.read_changes(
+                partition, cursor=cursor, start_time=start_time, max_changes=max_changes, wait_ms=wait_ms
+            )
+            cursor, start_time = page.cursor, None
+            yield page
+
+    def follow_changes(
+        self, partition: str, *, cursor: str | None = None, start_time: datetime | None = None
+    ) -> Iterator[types.Change]:
+        """Yields each change of `paginate_changes`."""
+        for page in self.paginate_changes(partition, cursor=cursor, start_time=start_time):
+            yield from page.changes
+
     def get_status(self) -> types.ClusterStatus:
         return self._execute_read("get_status", types.ClusterStatus)
 
@@ -326,15 +379,15 @@ class Client:
     def _execute_idempotent_write(self, operation: str, result_type: type[T], /, **body: Any) -> T:
         return self._execute_request(operation, Request(body, is_write=True, is_idempotent=True), result_type)
 
-    def _execute_request(self, operation: str, request: Request, result_type: type[T]) -> T:
+    def _execute_request(self, operation: str, request: Request, result_type: type[T], wait_s: float = 0) -> T:
         # A write that cannot be repeated gets the whole timeout.
-        max_attempt_s = self._attempt_timeout_s if request.is_repeatable() else self._timeout_s
+        max_attempt_s = self._attempt_timeout_s + wait_s if request.is_repeatable() else self._timeout_s
 
         def send_attempt(_: Sequence[Request], remaining_s: float) -> list[Any]:
             timeout_s = min(remaining_s, max_attempt_s)
             return [self._transport.send_request(operation, request.body, timeout_s, self._attempt_timeout_s)]
 
-        repeat_requests([request], send_attempt, self._timeout_s)
+        repeat_requests([request], send_attempt, self._timeout_s + wait_s)
         if isinstance(request.result, Error):
             raise request.result
         return msgspec.convert(request.result, result_type)

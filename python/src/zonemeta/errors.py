@@ -30,6 +30,10 @@ class PreconditionFailed(Error):
     """`if_absent`, `if_version` or `if_revision` did not hold."""
 
 
+class CursorExpired(Error):
+    """The change feed has a gap after the cursor or the start time."""
+
+
 class RetryLater(Error):
     """The cluster was unavailable or overloaded until the timeout."""
 
@@ -42,6 +46,7 @@ _CLASSES = {
     "no_such_key": NoSuchKey,
     "no_such_bucket": NoSuchBucket,
     "precondition_failed": PreconditionFailed,
+    "cursor_expired": CursorExpired,
     "retry_later": RetryLater,
     "outcome_unknown": OutcomeUnknown,
 }

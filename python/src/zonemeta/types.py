@@ -74,6 +74,7 @@ class Bucket(Struct):
     version_floor: int
     created_at: datetime
     stripe_depth: int = 0
+    change_retention_s: int = 0
 
 
 class Written(Struct):
@@ -118,6 +119,29 @@ class Record(ObjectSummary):
     locations: list[Location]
     metadata: dict[str, str]
     is_delete_marker: bool = False
+
+
+class Change(Struct):
+    """Has a `record` unless it deletes."""
+
+    bucket: str
+    bucket_id: int
+    key: str
+    type: Literal["put", "delete", "delete_version", "relocate", "update_metadata"]
+    version: int
+    committed_at: datetime
+    modified_at: datetime
+    is_latest: bool
+    is_delete_marker: bool
+    record: Record | None = None
+    replaced_version: int | None = None
+    promoted_record: Record | None = None
+
+
+class ChangePage(Struct):
+    changes: list[Change]
+    cursor: str
+    resolved_time: datetime
 
 
 class ObjectVersion(ObjectSummary):

@@ -4,6 +4,7 @@
 //! Every write must carry a request ID, and two locations must be equal or disjoint. Relocations may release at
 //! most 256 locations of a key between its deletes, because the model never forgets one.
 
+mod change_feed;
 mod garbage;
 mod holds;
 mod observation;
@@ -18,6 +19,7 @@ use zonemeta_protocol::{
     Error, GarbageEntry, MonotonicTime, ObjectVersion, Operation, Output, Part, Timestamp, UploadSummary,
 };
 
+pub use self::change_feed::*;
 pub use self::holds::check_garbage_holds;
 pub use self::observation::get_request_id;
 use self::observation::{Observation, Step, collect_steps};

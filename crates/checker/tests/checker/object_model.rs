@@ -89,6 +89,7 @@ fn reject_unversioned_overwrite_and_stale_settings_after_update() {
     let build_summary = |versioning| {
         let (name, created_at) = ("bucket".into(), Timestamp(0));
         Output::Bucket(BucketSummary {
+            change_retention_s: 0,
             name,
             stripe_count: 1,
             stripe_depth: 0,
@@ -97,8 +98,10 @@ fn reject_unversioned_overwrite_and_stale_settings_after_update() {
             created_at,
         })
     };
-    let update =
-        Operation::UpdateBucket { bucket: "bucket".into(), update: BucketUpdate { versioning: Some(true) } };
+    let update = Operation::UpdateBucket {
+        bucket: "bucket".into(),
+        update: BucketUpdate { versioning: Some(true), ..Default::default() },
+    };
     let build_update = |time_ms| build_call(time_ms, update.clone(), build_summary(true));
     let build_read = |versioning| {
         build_call(4000, Operation::GetBucket { bucket: "bucket".into() }, build_summary(versioning))

@@ -270,7 +270,7 @@ impl Importer {
                 )
                 .into());
             }
-            let update = BucketUpdate { versioning: Some(true) };
+            let update = BucketUpdate { versioning: Some(true), ..Default::default() };
             self.client
                 .execute(Operation::UpdateBucket { bucket: name.to_owned(), update }, self.options)
                 .await?;
@@ -463,7 +463,12 @@ async fn create_bucket(
     let is_exported_bucket =
         current.is_some_and(|bucket| Some(encode_creation_token(&bucket)) == creation_token);
     let version_floor = if is_exported_bucket { 0 } else { floors.prepare_floor(version_floor).await? };
-    let options = BucketOptions { versioning, version_floor, stripe_depth: stripe_depth.unwrap_or(0) };
+    let options = BucketOptions {
+        versioning,
+        version_floor,
+        stripe_depth: stripe_depth.unwrap_or(0),
+        ..Default::default()
+    };
     let creation = Operation::CreateBucket { bucket: name.clone(), stripe_count, options };
     let existing = match client.execute(creation, call_options).await {
         Ok(_) | Err(Error { code: ErrorCode::BucketExists, .. }) => {

@@ -3,6 +3,7 @@
 mod addresses;
 mod backup;
 mod bootstrap;
+mod change_feed;
 mod cluster;
 mod command_line;
 mod compatibility;

@@ -485,7 +485,7 @@ fn recover_shards_in_migrated_cluster_while_controller_waits_for_lost_voter() {
 fn adopt_settings_and_deletions_of_shards_after_recovery_of_controller() {
     let mut cluster = DevCluster::start(3);
     let [updated, deleted, fenced] = [
-        BucketSettings { generation: 1000, versioning: true }.into(),
+        BucketSettings { generation: 1000, versioning: true, ..Default::default() }.into(),
         BucketStatus { attempt: 1, state: BucketState::Deleted }.into(),
         BucketStatus { attempt: 1, state: BucketState::Fenced }.into(),
     ]

@@ -1,6 +1,7 @@
 //! The typed methods of [`crate::Client`], in one module for each family of operations.
 
 mod buckets;
+mod changes;
 mod garbage;
 mod holds;
 mod listings;
@@ -8,4 +9,5 @@ mod objects;
 mod partitions;
 mod uploads;
 
+pub use self::changes::ChangeReader;
 pub use self::listings::Paginator;

@@ -59,7 +59,7 @@ impl BucketUpdateTask {
         if let Some(pending) = entry.updates.pending {
             let command = BucketCommand::MergeDescriptor(pending.clone().into());
             self.broadcast = Some((BucketBroadcast::start_calls(context, layout, command), pending));
-        } else if settings.apply_update(&self.update)? == settings {
+        } else if settings.apply_update(&self.name, &self.update)? == settings {
             return Ok(summarize_bucket(entry).map(Output::Bucket));
         } else {
             let request = ControlRequest::BeginBucketUpdate {

@@ -7,6 +7,7 @@ use zonemeta_protocol::{
     BucketOptions, BucketSummary, CatalogEntry, ControlRequest, Error, ErrorCode, Output,
 };
 
+use super::bucket_update::BucketUpdateTask;
 use super::context::Context;
 use super::event::{Event, Step};
 use super::replies::expect_entry;
@@ -18,10 +19,21 @@ pub(crate) struct CreationTask {
     pub stripe_count: Option<u16>,
     pub creation_token: u64,
     pub options: BucketOptions,
+    /// Sends the initial settings of the created bucket to its shards.
+    pub initialization: Option<Box<BucketUpdateTask>>,
 }
 
 impl CreationTask {
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
+        if let Some(task) = &mut self.initialization {
+            return match task.handle_event(context, event) {
+                Ok(None) => Ok(None),
+                Err(error) if error.code != ErrorCode::NoSuchBucket => {
+                    Err(build_outcome_unknown(&error, None))
+                }
+                _ => Ok(Some(Output::Done)),
+            };
+        }
         let Event::CallFinished { result, .. } = event else {
             let request = ControlRequest::CreateBucket {
                 name: self.bucket.clone(),
@@ -35,7 +47,11 @@ impl CreationTask {
         // Even after `bucket_exists`, a delayed copy can create the bucket once the name is free.
         check_creation(context, expect_entry(result.reply), self.creation_token)
             .map_err(|error| if result.is_ambiguous { build_outcome_unknown(&error, None) } else { error })?;
-        Ok(Some(Output::Done))
+        if self.options.get_initial_update().is_none() {
+            return Ok(Some(Output::Done));
+        }
+        self.initialization = Some(Box::new(BucketUpdateTask::new(self.bucket.clone(), Default::default())));
+        self.handle_event(context, Event::Start)
     }
 }
 
@@ -53,6 +69,7 @@ fn check_creation(
 }
 
 pub(super) fn summarize_bucket(entry: CatalogEntry) -> Option<BucketSummary> {
+    let change_retention_s = entry.updates.published.feed.map_or(0, |feed| feed.retention_s);
     let info = entry.current?;
     Some(BucketSummary {
         name: entry.name,
@@ -61,5 +78,6 @@ pub(super) fn summarize_bucket(entry: CatalogEntry) -> Option<BucketSummary> {
         versioning: info.is_versioned,
         version_floor: info.version_base,
         created_at: info.created_at,
+        change_retention_s,
     })
 }

@@ -8,6 +8,8 @@ mod bucket_summary;
 mod bucket_update;
 mod call;
 mod catalog;
+mod change_cursor;
+mod changes;
 pub(crate) mod context;
 mod deletion;
 pub(crate) mod event;

@@ -12,6 +12,7 @@ use super::bucket_summary::BucketSummaryTask;
 use super::bucket_update::BucketUpdateTask;
 use super::call::CallTask;
 use super::catalog::CreationTask;
+use super::changes::ReadChangesTask;
 use super::context::Context;
 use super::deletion::DeletionTask;
 use super::event::{Event, Step};
@@ -45,6 +46,7 @@ pub(crate) enum Task {
     ListGarbage(Box<ListGarbageTask>),
     Acknowledge(AcknowledgeTask),
     Hold(HoldTask),
+    ReadChanges(Box<ReadChangesTask>),
     Purge(Box<PurgeTask>),
     Locate(LocateTask),
     Ping(PingTask),
@@ -156,6 +158,7 @@ impl Task {
             Operation::AcknowledgeGarbage { bucket, garbage_ids } => {
                 Task::Acknowledge(AcknowledgeTask::new(bucket, garbage_ids))
             }
+            Operation::ReadChanges(request) => Task::ReadChanges(Box::new(ReadChangesTask::new(*request))),
             Operation::GarbageHold(request) => Task::Hold(HoldTask::new(request)),
             Operation::PurgeBucket { bucket, deleted } => {
                 Task::Purge(Box::new(PurgeTask::new(bucket, *deleted)))
@@ -166,7 +169,13 @@ impl Task {
             }
             Operation::CreateBucket { bucket, stripe_count, options } => {
                 let creation_token = core_context.random.random();
-                Task::Creation(CreationTask { bucket, stripe_count, creation_token, options })
+                Task::Creation(CreationTask {
+                    bucket,
+                    stripe_count,
+                    creation_token,
+                    options,
+                    initialization: None,
+                })
             }
             Operation::ListBuckets => Task::BucketList(BucketListTask::default()),
             Operation::ListBucketPage(request) => Task::BucketList(BucketListTask::new_page(request)),
@@ -204,6 +213,7 @@ impl Task {
             Task::ListGarbage(task) => task.handle_event(context, event),
             Task::Acknowledge(task) => task.handle_event(context, event),
             Task::Hold(task) => task.handle_event(context, event),
+            Task::ReadChanges(task) => task.handle_event(context, event),
             Task::Purge(task) => task.handle_event(context, event),
             Task::Locate(task) => task.handle_event(context, event),
             Task::Ping(task) => task.handle_event(context, event),

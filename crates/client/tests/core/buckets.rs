@@ -208,6 +208,7 @@ fn list_buckets_over_several_pages() {
         harness.answer(&sent, Ok(Reply::Control(Box::new(ControlResponse::Entries(entries)))));
     }
     let expected = BucketSummary {
+        change_retention_s: 0,
         stripe_depth: 0,
         name: BUCKET.into(),
         stripe_count: 2,

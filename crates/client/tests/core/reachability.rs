@@ -158,7 +158,7 @@ fn get_bucket_without_controller_only_if_shard_confirms_it() {
         assert!(matches!(get_bucket(2, settings.clone()), Ok(Output::Bucket(bucket)) if bucket.versioning));
         assert_eq!(get_bucket(3, settings).unwrap_err().code, ErrorCode::RetryLater);
     }
-    let updated = Some(BucketSettings { generation: 5, versioning: true });
+    let updated = Some(BucketSettings { generation: 5, versioning: true, ..Default::default() });
     assert_eq!(get_bucket(1, updated.clone()).unwrap_err().code, ErrorCode::RetryLater);
     assert!(matches!(get_bucket(2, updated), Ok(Output::Bucket(bucket)) if bucket.versioning));
 }

@@ -9,7 +9,7 @@ use crate::reconciliation::{recover_controller, take_reconciliations};
 const NAME: &str = "photos";
 
 fn build_begin(name: &str, bucket_id: BucketId, last_generation: u64, versioning: bool) -> ControlRequest {
-    let update = BucketUpdate { versioning: Some(versioning) };
+    let update = BucketUpdate { versioning: Some(versioning), ..Default::default() };
     BeginBucketUpdate { name: name.into(), bucket_id, last_generation, update }
 }
 
@@ -99,7 +99,7 @@ fn adopt_newest_settings_of_shards_after_recovery() {
     let mut controller = Controller::new(3);
     let bucket_id = controller.create_bucket(NAME, 1);
     recover_controller(&mut controller, RecoveryEpoch(3));
-    let build_settings = |generation| BucketSettings { generation, versioning: true };
+    let build_settings = |generation| BucketSettings { generation, versioning: true, ..Default::default() };
     for (shard, generation) in build_map(3).shards.iter().zip([5, 9, 7]) {
         let newer_settings = vec![(bucket_id, build_settings(generation))];
         send_report(&mut controller, shard, DescriptorReport { newer_settings, ..Default::default() });

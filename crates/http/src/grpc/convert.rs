@@ -85,7 +85,7 @@ convert_fields! {
     ErrorDetail => proto::Error { code, message, retry_after_ms, request_id }
 }
 
-fn convert_timestamp(time: Option<prost_types::Timestamp>) -> Result<Timestamp, Error> {
+pub(crate) fn convert_timestamp(time: Option<prost_types::Timestamp>) -> Result<Timestamp, Error> {
     const MAX_SECONDS: i64 = 253_402_207_200;
     match time {
         Some(prost_types::Timestamp {

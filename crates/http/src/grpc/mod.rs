@@ -16,7 +16,7 @@ use std::time::Duration;
 use axum::Router;
 use tonic_health::ServingStatus;
 
-pub(crate) use self::convert::{Convert, convert_fields, convert_values};
+pub(crate) use self::convert::{Convert, convert_fields, convert_timestamp, convert_values};
 pub use self::unary::{MetadataService, ResponseFuture};
 pub(crate) use self::unary::{Method, decode_call, encode_message};
 use crate::operations::iter_endpoints;

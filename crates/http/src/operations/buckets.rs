@@ -22,10 +22,12 @@ define_request! {
         stripe_depth: Option<u64>,
         versioning: Option<bool>,
         version_floor: Option<u64>,
+        change_retention_s: Option<u64>,
     } => {
         let stripe_count = narrow_integer("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;
         let options = BucketOptions {
             versioning: versioning.unwrap_or(false),
+            change_retention_s: change_retention_s.unwrap_or(0),
             version_floor: narrow_integer("version_floor", version_floor, 0, MAX_VERSION_FLOOR)?.unwrap_or(0),
             stripe_depth: narrow_integer("stripe_depth", stripe_depth, 0, MAX_STRIPE_DEPTH)?.unwrap_or(0),
         };
@@ -36,8 +38,8 @@ define_request! {
 define_request! { GetBucketRequest { bucket: String } => Operation::GetBucket { bucket } }
 
 define_request! {
-    UpdateBucketRequest { bucket: String, versioning: Option<bool> } =>
-        Operation::UpdateBucket { bucket, update: BucketUpdate { versioning } }
+    UpdateBucketRequest { bucket: String, versioning: Option<bool>, change_retention_s: Option<u64> } =>
+        Operation::UpdateBucket { bucket, update: BucketUpdate { versioning, change_retention_s } }
 }
 
 define_request! { DeleteBucketRequest { bucket: String } => Operation::DeleteBucket { bucket } }
@@ -53,5 +55,7 @@ define_request! {
 
 convert_fields! {
     BucketPage => proto::BucketList { buckets, next_continuation_token }
-    BucketSummary => proto::Bucket { name, stripe_count, stripe_depth, versioning, version_floor, created_at }
+    BucketSummary => proto::Bucket {
+        name, stripe_count, stripe_depth, versioning, version_floor, created_at, change_retention_s
+    }
 }

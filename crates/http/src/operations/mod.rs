@@ -1,6 +1,7 @@
 //! One module for each family of operations, with its endpoints, request bodies and gRPC conversions.
 
 mod buckets;
+mod changes;
 mod cluster;
 mod garbage;
 mod holds;
@@ -13,6 +14,8 @@ use std::time::Duration;
 
 use zonemeta_protocol::Error;
 
+pub use self::changes::ChangePageBody;
+pub(crate) use self::changes::wait_for_change;
 use crate::Call;
 use crate::grpc::Method;
 
@@ -23,6 +26,7 @@ const FAMILIES: &[&[Endpoint]] = &[
     uploads::ENDPOINTS,
     partitions::ENDPOINTS,
     garbage::ENDPOINTS,
+    changes::ENDPOINTS,
     holds::ENDPOINTS,
     buckets::ENDPOINTS,
     cluster::ENDPOINTS,

@@ -39,9 +39,11 @@ pub(crate) fn parse_body<T: ApiRequest>(body: &[u8]) -> Result<(Call, Duration),
 }
 
 pub(crate) fn build_call(request: impl ApiRequest) -> Result<(Call, Duration), Error> {
-    let timeout_ms = request.get_timeout_ms().unwrap_or(DEFAULT_TIMEOUT_MS);
-    validate_range("timeout_ms", timeout_ms, 1, MAX_TIMEOUT_MS)?;
-    Ok((request.into_call()?, Duration::from_millis(timeout_ms)))
+    let timeout_ms = request.get_timeout_ms();
+    validate_range("timeout_ms", timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS), 1, MAX_TIMEOUT_MS)?;
+    let call = request.into_call()?;
+    let wait_ms = call.find_waiting_read().map_or(0, |read| u64::from(read.wait_ms));
+    Ok((call, Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS + wait_ms))))
 }
 
 fn decode_object<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {

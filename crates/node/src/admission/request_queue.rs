@@ -184,6 +184,7 @@ fn get_queue_charge(arrival: &Arrival) -> Charge {
 pub(crate) fn estimate_cost(arrival: &Arrival) -> usize {
     match &arrival.request {
         ShardRequest::Scan(scan) => 4 + scan.max_entries.min(1000) as usize / 8,
+        ShardRequest::ReadChangeLog(request) => 4 + request.max_changes.min(1000) as usize / 16,
         request if request.is_mutation() => 4 + arrival.size_bytes / 512,
         _ => 1,
     }

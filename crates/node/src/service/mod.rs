@@ -94,6 +94,7 @@ impl Service {
                 garbage_grace_period: node.settings.garbage_grace_period.max(min_period),
                 signing_key: node.derive_signing_key(),
                 memory: node.request_memory.clone(),
+                log_budget: node.change_log_budget.clone(),
             };
             Box::new(ObjectMachine::new(descriptor, state, settings)?)
         };

@@ -89,6 +89,7 @@ pub(crate) struct NodeContext {
     pub contact_counts: Mutex<BTreeMap<NodeId, u64>>,
     pub rebuild: Rebuild,
     pub request_memory: zonemeta_objects::RequestMemory,
+    pub change_log_budget: zonemeta_objects::ChangeLogBudget,
     pub checkpoints: Arc<CheckpointCounters>,
     /// By worker, the first change sequence that its replicas may have to export.
     pub retained_sequences: Vec<AtomicU64>,

@@ -76,6 +76,14 @@ impl Worker {
         self.space.measured = Some(space);
         self.space.measured_flushed_bytes = self.space.pending_flushed_bytes.take().unwrap_or_default();
         self.update_disk_fullness();
+        let shards =
+            self.context.map.shards.iter().filter(|shard| shard.has_replica_on(self.context.node_id));
+        self.node.change_log_budget.update_limit(
+            &*self.context.engine,
+            shards.map(|shard| shard.id),
+            space.total_bytes,
+            self.space.usable_bytes,
+        );
     }
 
     /// Call at each tick.

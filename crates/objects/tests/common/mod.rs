@@ -60,6 +60,7 @@ impl Shard {
             garbage_grace_period: Duration::from_millis(GRACE_PERIOD_MS),
             signing_key: SigningKey::default(),
             memory: Default::default(),
+            log_budget: Default::default(),
         };
         Shard {
             machine: ObjectMachine::new(&descriptor, &[], settings.clone()).unwrap(),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use crate::limits::{
     MAX_PAGE_ENTRIES, MAX_RESTORED_VERSION_FLOOR, MAX_STRIPE_COUNT, validate_bucket_name, validate_range,
 };
-use crate::{BucketOptions, Error, Timestamp};
+use crate::{BucketOptions, Error, Timestamp, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct BucketSummary {
@@ -19,14 +19,27 @@ pub struct BucketSummary {
     /// Every version that the bucket assigns is above this.
     pub version_floor: u64,
     pub created_at: Timestamp,
+    /// 0 without a change feed. JSON omits 0.
+    #[serde(default, with = "codec::tagged_only")]
+    pub change_retention_s: u64,
 }
 
 impl Serialize for BucketSummary {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let BucketSummary { name, stripe_count, stripe_depth, versioning, version_floor, created_at } = self;
+        let BucketSummary {
+            name,
+            stripe_count,
+            stripe_depth,
+            versioning,
+            version_floor,
+            created_at,
+            change_retention_s,
+        } = self;
         // The binary encoding is positional, so it cannot omit a field.
         let has_depth = *stripe_depth > 0 || !serializer.is_human_readable();
-        let mut fields = serializer.serialize_struct("BucketSummary", 5 + usize::from(has_depth))?;
+        let has_feed = *change_retention_s > 0 && codec::has_names(serializer.is_human_readable());
+        let mut fields = serializer
+            .serialize_struct("BucketSummary", 5 + usize::from(has_depth) + usize::from(has_feed))?;
         fields.serialize_field("name", name)?;
         fields.serialize_field("stripe_count", stripe_count)?;
         if has_depth {
@@ -35,6 +48,9 @@ impl Serialize for BucketSummary {
         fields.serialize_field("versioning", versioning)?;
         fields.serialize_field("version_floor", version_floor)?;
         fields.serialize_field("created_at", created_at)?;
+        if has_feed {
+            fields.serialize_field("change_retention_s", change_retention_s)?;
+        }
         fields.end()
     }
 }

@@ -1,6 +1,7 @@
 //! The operations that applications call, on every interface. Each family has a module with its requests and results.
 
 mod buckets;
+mod changes;
 mod garbage;
 mod listings;
 mod objects;
@@ -11,6 +12,7 @@ mod uploads;
 use serde::{Deserialize, Serialize};
 
 pub use self::buckets::*;
+pub use self::changes::*;
 pub use self::garbage::*;
 pub use self::listings::*;
 pub use self::objects::*;
@@ -94,6 +96,8 @@ pub enum Operation {
     UpdateBucket { bucket: String, update: BucketUpdate },
     /// Returns `GarbageHolds` for a listing, `Done` for a release, and otherwise a `GarbageHold` that is not pending.
     GarbageHold(Box<HoldRequest>),
+    /// Returns `Changes`.
+    ReadChanges(Box<ReadChanges>),
     /// Returns `Record` or `DeleteMarker`. `version` defaults to the latest.
     GetRecordOrMarker { bucket: String, key: String, version: Option<u64> },
     /// Returns `BucketPage`.
@@ -133,6 +137,7 @@ define_operation_table! {
         request.listing.estimate_history_memory(request.include_content), request.listing.validate();
     ListUploads(request) => "list_uploads", Read, Any, Bucket(&request.listing.bucket),
         request.listing.estimate_history_memory(true), request.listing.validate();
+    ReadChanges(request) => "read_changes", Read, Any, Cluster, request.estimate_memory(), request.validate();
     ListParts(request) => "list_parts", Read, Any, Key(&request.bucket, &request.key, None),
         Memory::PART_PAGE, validate_page_size("max_parts", request.max_parts);
 
@@ -212,6 +217,7 @@ pub enum Output {
     Reply(Box<Reply>),
     GarbageHold(crate::GarbageHold),
     GarbageHolds(crate::GarbageHolds),
+    Changes(ChangePage),
     DeleteMarker(Box<crate::ObjectVersion>),
     BucketPage(BucketPage),
     Partitions(Vec<String>),

@@ -30,6 +30,7 @@ impl World {
         self.faults.add_count("final_quorum_loss", 1);
         (self.model, self.scenario.transient_bucket_probability) = (Default::default(), 0.6);
         let was_updated = self.update_bucket_before_lag()?;
+        let change_read = self.fetch_change_cursor()?;
         let durable_event_count = self.workload.history.len();
         let mut absences = self.lose_quorums()?;
         self.check_history()?;
@@ -58,6 +59,7 @@ impl World {
         let result = self.run_final_operations();
         self.check_history().map_err(|error| format!("after the recovery: {error}"))?;
         result.and(history::check_new_versions(&earlier_events, &self.workload.history))?;
+        change_read.map_or(Ok(()), |read| self.check_cursor_after_recovery(read))?;
         self.check_versioning(was_updated)
     }
 

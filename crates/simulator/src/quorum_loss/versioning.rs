@@ -8,7 +8,10 @@ use crate::workload::{KEYS, STABLE_BUCKET};
 use crate::world::{CheckResult, World};
 
 fn build_update() -> Operation {
-    Operation::UpdateBucket { bucket: STABLE_BUCKET.into(), update: BucketUpdate { versioning: Some(true) } }
+    Operation::UpdateBucket {
+        bucket: STABLE_BUCKET.into(),
+        update: BucketUpdate { versioning: Some(true), ..Default::default() },
+    }
 }
 
 impl World {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use zonemeta_checker::{BucketContents, check_garbage_holds, check_object_model, get_request_id};
+use zonemeta_checker::{
+    BucketContents, check_change_feed, check_garbage_holds, check_object_model, get_request_id, group_changes,
+};
 use zonemeta_client::Options;
 use zonemeta_protocol::{
     CatalogEntry, ControlRequest, ControlResponse, Error, ErrorCode, GarbageEntry, ListGarbage, ListObjects,
@@ -38,6 +40,7 @@ impl World {
             let request_id = get_request_id(&write).expect("every write has a request ID").clone();
             self.fetch_output(Operation::GetOutcome { request_id })?;
         }
+        let change_pages = self.check_consumers()?;
         for index in 0..self.model.buckets.len() {
             let name = self.model.buckets[index].name;
             if name == UPDATED_BUCKET {
@@ -53,6 +56,9 @@ impl World {
             let report = check_object_model(history).map_err(describe_violation)?;
             let held_count =
                 check_garbage_holds(&self.model.holds.calls, name, history).map_err(describe_violation)?;
+            if let Some(pages) = &change_pages {
+                check_change_feed(name, history, &group_changes(pages)).map_err(describe_violation)?;
+            }
             self.activity.add_count("model_locations_held", held_count);
             self.activity.add_count("model_keys_linearized", report.linearized_key_count);
             self.activity.add_count("model_keys_unresolved", report.unresolved_key_count);
@@ -176,7 +182,7 @@ impl World {
         Ok(matches!(output, Output::Bucket(summary) if summary.versioning))
     }
 
-    fn fetch_entry(&mut self, bucket: &str) -> Result<CatalogEntry, String> {
+    pub(super) fn fetch_entry(&mut self, bucket: &str) -> Result<CatalogEntry, String> {
         let output = self.fetch_output(ControlRequest::GetBucket { name: bucket.into() }.into())?;
         if let Output::Reply(reply) = &output
             && let Reply::Control(response) = &**reply

@@ -1,6 +1,7 @@
 //! Traffic for versions, relocation, import, uploads and garbage. It has buckets of its own, whose histories
 //! are checked against the reference model.
 
+mod change_feed;
 mod final_checks;
 mod holds;
 mod operations;
@@ -13,8 +14,10 @@ use zonemeta_protocol::{
     BucketOptions, ErrorCode, Location, Mutation, Operation, Output, PartReference, RequestId, Timestamp,
 };
 
+use self::change_feed::FeedWorkload;
 use self::holds::HoldWorkload;
 use crate::random::Random;
+use crate::scenario::Scenario;
 use crate::time::ORIGIN_WALL_MS;
 
 /// Has one key, and is deleted and recreated.
@@ -38,6 +41,7 @@ struct ModelBucket {
     history: BucketHistory,
     is_created: bool,
     scans: Vec<zonemeta_checker::CompletedScan>,
+    change_retention_s: u64,
     /// Updates start once the history has this many calls.
     first_update_index: Option<usize>,
     keys: BTreeMap<String, KnownKey>,
@@ -54,6 +58,7 @@ pub struct ModelWorkload {
     unresolved_writes: VecDeque<Operation>,
     location_count: u64,
     holds: HoldWorkload,
+    feed: FeedWorkload,
 }
 
 impl ModelBucket {
@@ -61,6 +66,7 @@ impl ModelBucket {
         let options = BucketOptions {
             versioning: self.history.is_versioned,
             stripe_depth: 1,
+            change_retention_s: self.change_retention_s,
             ..BucketOptions::default()
         };
         Operation::CreateBucket {
@@ -120,7 +126,8 @@ impl KnownKey {
 
 impl ModelWorkload {
     /// Chooses any subset of the buckets, so that some runs concentrate on one.
-    pub fn generate(random: &mut Random) -> ModelWorkload {
+    pub fn generate(scenario: &Scenario, random: &mut Random) -> ModelWorkload {
+        let feed = FeedWorkload::generate(scenario, random);
         let mut buckets = Vec::new();
         for (name, is_versioned) in BUCKET_NAMES.into_iter().zip([true, false, random.draw_bool(0.5), false])
         {
@@ -131,13 +138,14 @@ impl ModelWorkload {
                 history,
                 is_created: false,
                 scans: Vec::new(),
+                change_retention_s: feed.retention_s,
                 first_update_index: (name == UPDATED_BUCKET).then(|| random.choose_item(&[0, 30, 100, 300])),
                 keys: BTreeMap::new(),
                 garbage_ids: Vec::new(),
             };
             buckets.extend(random.draw_bool(0.4).then_some(bucket));
         }
-        ModelWorkload { buckets, holds: HoldWorkload::generate(random), ..ModelWorkload::default() }
+        ModelWorkload { buckets, feed, holds: HoldWorkload::generate(random), ..ModelWorkload::default() }
     }
 
     pub fn is_enabled(&self) -> bool {

@@ -35,7 +35,7 @@ impl ModelWorkload {
             0..50 if !bucket.is_created => return bucket.build_creation(random),
             0..8 if is_recreated => return Operation::DeleteBucket { bucket: bucket.name.into() },
             0..2 if is_updated => {
-                let update = BucketUpdate { versioning: Some(random.draw_bool(0.8)) };
+                let update = BucketUpdate { versioning: Some(random.draw_bool(0.8)), ..Default::default() };
                 return Operation::UpdateBucket { bucket: bucket.name.into(), update };
             }
             2..8 if is_updated => return Operation::GetBucket { bucket: bucket.name.into() },

@@ -1,0 +1,123 @@
+//! `read_changes` and `zonemeta changes`.
+
+use serde_json::{Value, json};
+use zonemeta_http::proto::ReadChangesRequest;
+use zonemeta_http::proto::metadata_client::MetadataClient;
+
+use crate::backup::run_line;
+use crate::cluster::{DevCluster, get_shared_cluster};
+use crate::grpc::connect_channel;
+use crate::http::{HttpClient, generate_bucket_name, get_array, get_string};
+use crate::process::wait_until;
+use crate::proxy::Proxy;
+
+/// Returns the name and the only partition of a new bucket.
+fn create_bucket(client: &HttpClient, change_retention_s: u64) -> (String, Value) {
+    let bucket = generate_bucket_name();
+    let request = json!({"bucket": bucket, "stripe_count": 2, "change_retention_s": change_retention_s});
+    client.call_operation("create_bucket", request).expect_success();
+    let listing = client.call_operation("list_partitions", json!({"bucket": bucket, "max_count": 1}));
+    (bucket, listing.expect_success()["partitions"][0].clone())
+}
+
+/// Reads one page, and advances the cursor of `request`.
+fn read_changes(client: &HttpClient, request: &mut Value) -> Vec<Value> {
+    let page = client.call_operation("read_changes", request.clone()).expect_success();
+    request["cursor"] = page["cursor"].clone();
+    get_array(&page["changes"]).to_vec()
+}
+
+#[test]
+fn read_each_change_once_across_a_split_and_the_loss_of_a_node() {
+    let mut cluster = DevCluster::start(3);
+    let (client, proxy) = (cluster.connect_http(0), Proxy::start(&cluster));
+    let (bucket, partition) = create_bucket(&client, 3600);
+    let mut request = json!({"partition": partition, "max_changes": 1});
+    assert!(read_changes(&client, &mut request).is_empty());
+    let written = client.put_object(&bucket, "key", json!({})).expect_success();
+    client.put_object(&bucket, "key", json!({"request_id": written["request_id"]})).expect_success();
+    client.put_object(&bucket, "key", json!({"if_absent": true})).expect_error(412, "precondition_failed");
+    let relocation =
+        json!({"if_revision": written["version"], "locations": [{"volume_id": 4, "blob_id": "a1"}]});
+    client.call_on_key("relocate_object", &bucket, "key", relocation).expect_success();
+    run_line(&cluster, &format!("admin split {bucket} key")).expect_success();
+    client.call_on_key("update_metadata", &bucket, "key", json!({"set": {"a": "b"}})).expect_success();
+    let record = client.get_object(&bucket, "key").expect_success();
+    cluster.wait_until_replicated();
+    cluster.kill_node(1);
+    let version = client.delete_object(&bucket, "key", json!({})).expect_version();
+
+    request["wait_ms"] = json!(30_000);
+    let proxy_client = HttpClient::new(&proxy.http_address);
+    let changes = Vec::from_iter((0..4).flat_map(|_| read_changes(&proxy_client, &mut request)));
+    let types = Vec::from_iter(changes.iter().map(|change| get_string(&change["type"])));
+    assert_eq!(types, ["put", "relocate", "update_metadata", "delete"]);
+    assert_eq!((&changes[2]["record"], &changes[3]["version"]), (&record, &json!(version)));
+    request["wait_ms"] = json!(300);
+    assert!(read_changes(&client, &mut request).is_empty());
+    let output = cluster.run_cli(&["--endpoint", &proxy.address, "changes", &bucket]).expect_success();
+    assert_eq!(Vec::from_iter(output.lines().filter_map(|line| line.split_whitespace().nth(1))), types);
+}
+
+#[test]
+fn report_gaps_and_refuse_bad_cursors() {
+    let cluster = get_shared_cluster();
+    let client = cluster.connect_http(0);
+    let (bucket, partition) = create_bucket(&client, 0);
+    let call_read = |request: &Value| client.call_operation("read_changes", request.clone());
+    let set_retention = |retention_s: u64| {
+        client.call_operation("update_bucket", json!({"bucket": bucket, "change_retention_s": retention_s}))
+    };
+    let mut request = json!({"partition": partition});
+    call_read(&request).expect_invalid_argument(&["change_retention_s"]);
+    set_retention(1 << 40).expect_invalid_argument(&["change_retention_s"]);
+    assert_eq!(set_retention(3600).expect_success()["change_retention_s"], 3600);
+    call_read(&json!({"partition": partition, "start_time": "2020-01-01T00:00:00Z"}))
+        .expect_error(410, "cursor_expired");
+    read_changes(&client, &mut request);
+    let truncated_cursor = &get_string(&request["cursor"])[4..];
+    call_read(&json!({"partition": partition, "cursor": truncated_cursor}))
+        .expect_invalid_argument(&["cursor is"]);
+    let other_partition = create_bucket(&client, 3600).1;
+    call_read(&json!({"partition": other_partition, "cursor": request["cursor"]}))
+        .expect_invalid_argument(&["cursor is"]);
+    for retention_s in [0, 1] {
+        set_retention(retention_s).expect_success();
+        call_read(&request).expect_error(410, "cursor_expired");
+    }
+
+    request["cursor"] = Value::Null;
+    read_changes(&client, &mut request);
+    client.put_object(&bucket, "key", json!({})).expect_version();
+    let error = wait_until(|| match call_read(&request).check_success() {
+        Ok(page) => {
+            assert_eq!(get_array(&page["changes"]).len(), 1);
+            Err("the change has not expired".to_owned())
+        }
+        Err(error) => Ok(error),
+    });
+    assert!(error.contains("cursor_expired"), "{error}");
+}
+
+#[tokio::test]
+async fn read_changes_from_a_start_time_over_grpc() {
+    let cluster = get_shared_cluster();
+    let client = cluster.connect_http(0);
+    let (bucket, partition) = create_bucket(&client, 3600);
+    let version = client.put_object(&bucket, "key", json!({})).expect_version();
+    let request = ReadChangesRequest {
+        partition: get_string(&partition),
+        start_time: Some(Default::default()),
+        wait_ms: Some(30_000),
+        ..Default::default()
+    };
+    let page = MetadataClient::new(connect_channel(&cluster).await)
+        .read_changes(request)
+        .await
+        .unwrap()
+        .into_inner();
+    let changes = Vec::from_iter(
+        page.changes.into_iter().map(|change| (change.r#type, change.record.unwrap().version)),
+    );
+    assert_eq!(changes, [("put".to_owned(), version)]);
+}

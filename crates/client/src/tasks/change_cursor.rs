@@ -1,0 +1,126 @@
+//! How far each part of a partition's changes has been read.
+//!
+//! A cursor names positions and stamps, and no shard or node. It has one range for each shard that its reader has met.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use zonemeta_protocol::token::{decode_checked, describe_invalid_text, encode_checked};
+use zonemeta_protocol::{
+    ClusterMap, CommitStamp, Error, MAX_CURSOR_BYTES, Partition, Position, PositionRange, ReadChanges,
+    Timestamp, codec,
+};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct RangeProgress {
+    /// Every change below this stamp has been returned.
+    pub stamp: CommitStamp,
+    /// `None` until the range's shard has answered. No encoded cursor has such a range.
+    pub era: Option<u64>,
+    /// Whether the bucket is deleted, and all its changes in the range have been returned.
+    pub is_finished: bool,
+    /// Whether the current pass is over for the range, because it has caught up or failed. It is not encoded.
+    pub is_polled: bool,
+}
+
+/// The lowest stamp to return, then each range's start, stamp, era and `is_finished`. Users store the encoding, so its layout
+/// is fixed.
+type EncodedCursor = (CommitStamp, Vec<(Position, CommitStamp, u64, bool)>);
+
+pub(super) struct ChangeCursor {
+    pub partition: Partition,
+    /// No change below this stamp is returned. It can be in the future.
+    pub start: CommitStamp,
+    /// By the first position of the partition in each range, which ends at the next one.
+    pub ranges: BTreeMap<Position, RangeProgress>,
+}
+
+impl ChangeCursor {
+    pub fn from_request(request: &ReadChanges, map: &ClusterMap) -> Result<ChangeCursor, Error> {
+        let partition = Partition::decode(&request.partition)?;
+        if let Some(text) = &request.cursor {
+            return ChangeCursor::decode(partition, text).ok_or_else(|| {
+                describe_invalid_text("cursor", text, "the cursor of an earlier page of this partition")
+            });
+        }
+        let start = request.start_time.map(CommitStamp::from_time).unwrap_or_default();
+        let (mut ranges, mut position) = (BTreeMap::new(), &partition.range.start);
+        while let Some(range) = partition.find_next_range(position) {
+            position = &map.shards[map.find_shard_index(&range.start)].range.end;
+            ranges.insert(range.start, RangeProgress::default());
+        }
+        if ranges.is_empty() {
+            return Err(describe_invalid_text(
+                "partition",
+                &request.partition,
+                "one that holds part of its bucket",
+            ));
+        }
+        Ok(ChangeCursor { partition, start, ranges })
+    }
+
+    fn decode(partition: Partition, text: &str) -> Option<ChangeCursor> {
+        let payload = decode_checked(text, &build_domain(&partition))?;
+        let (start, ranges): EncodedCursor = codec::decode(&payload).ok()?;
+        let is_valid = ranges.first()?.0 == partition.find_next_range(&partition.range.start)?.start
+            && ranges
+                .iter()
+                .all(|(position, ..)| position.is_valid_boundary() && partition.contains(position));
+        let ranges = ranges.into_iter().map(|(position, stamp, era, is_finished)| {
+            (position, RangeProgress { stamp, era: Some(era), is_finished, is_polled: false })
+        });
+        is_valid.then(|| ChangeCursor { partition, start, ranges: ranges.collect() })
+    }
+
+    /// Requires that every range has an era.
+    pub fn encode(&self) -> Result<String, Error> {
+        let ranges = self.ranges.iter().map(|(position, progress)| {
+            let era = progress.era.expect("every shard has answered");
+            (position.clone(), progress.stamp, era, progress.is_finished)
+        });
+        let cursor: EncodedCursor = (self.start, ranges.collect());
+        let text = encode_checked(&codec::encode(&cursor), &build_domain(&self.partition));
+        if text.len() > MAX_CURSOR_BYTES {
+            return Err(Error::invalid_argument(format!(
+                "partition has {} shards, whose cursor exceeds {MAX_CURSOR_BYTES} bytes; list more partitions, and start \
+                 each just after the latest resolved_time",
+                self.ranges.len()
+            )));
+        }
+        Ok(text)
+    }
+
+    pub fn get_range(&self, start: &Position) -> PositionRange {
+        let next_start = self.ranges.range((Excluded(start), Unbounded)).next().map(|(position, _)| position);
+        PositionRange { start: start.clone(), end: next_start.unwrap_or(&self.partition.range.end).clone() }
+    }
+
+    /// Makes the positions from `end` on of the range at `start` a range of their own, with the same progress.
+    pub fn split_range(&mut self, start: &Position, end: &Position) {
+        let previous_end = self.get_range(start).end;
+        if *end < previous_end
+            && let Some(remainder) =
+                self.partition.find_next_range(end).filter(|range| range.start < previous_end)
+        {
+            self.ranges.insert(remainder.start, self.ranges[start]);
+        }
+    }
+
+    pub fn compute_resolved_time(&self) -> Timestamp {
+        let iter_stamps = |is_finished| {
+            self.ranges
+                .values()
+                .filter(move |range| range.is_finished == is_finished)
+                .map(|range| range.stamp)
+        };
+        match iter_stamps(false).min() {
+            Some(stamp) => Timestamp(stamp.to_time().0.saturating_sub(1)),
+            None => iter_stamps(true).max().unwrap_or_default().to_time(),
+        }
+    }
+}
+
+/// A cursor decodes only with its own partition.
+fn build_domain(partition: &Partition) -> String {
+    format!("Cursor {}", partition.encode())
+}
