@@ -1,10 +1,27 @@
 //! `zonemeta bucket`.
 
 use anyhow::Result;
-use zonemeta_protocol::{BucketOptions, BucketSummary, BucketUpdate, ListBucketPage, Output};
+use zonemeta_protocol::{
+    BucketOptions, BucketSummary, BucketUpdate, LifecycleRule, LifecycleRules, ListBucketPage, Output, Quota,
+};
 
 use crate::output::format_table_with_header;
 use crate::session::Session;
+
+const RULES_HELP: &str = "All lifecycle rules of the bucket, such as '[{\"prefix\": \"logs/\", \"expire_after_s\": 86400}]'. \
+    A rule can also have noncurrent_after_s, abort_uploads_after_s and is_paused";
+
+/// One limit of a quota. `None` is no limit.
+#[derive(Clone, Copy)]
+pub struct Limit(Option<u64>);
+
+fn parse_limit(text: &str) -> Result<Limit, std::num::ParseIntError> {
+    (text != "none").then(|| text.parse()).transpose().map(Limit)
+}
+
+fn parse_rules(text: &str) -> serde_json::Result<LifecycleRules> {
+    serde_json::from_str(text)
+}
 
 #[derive(clap::Subcommand)]
 pub enum BucketCommand {
@@ -27,6 +44,14 @@ pub enum BucketCommand {
         /// Record each change in the change feed, and keep it for this long
         #[arg(long, value_name = "SECONDS", default_value_t = 0)]
         change_retention_s: u64,
+        #[arg(long, value_name = "JSON", help = RULES_HELP, value_parser = parse_rules)]
+        lifecycle_rules: Option<LifecycleRules>,
+        /// Refuse writes that add objects beyond this count
+        #[arg(long, value_name = "COUNT")]
+        max_objects: Option<u64>,
+        /// Refuse writes that add bytes beyond this size
+        #[arg(long, value_name = "BYTES")]
+        max_bytes: Option<u64>,
     },
     /// Print the properties of a bucket
     Get {
@@ -44,6 +69,14 @@ pub enum BucketCommand {
         /// Keep each change in the change feed for this long; 0 turns the feed off
         #[arg(long, value_name = "SECONDS", group = "settings")]
         change_retention_s: Option<u64>,
+        #[arg(long, value_name = "JSON", group = "settings", help = RULES_HELP, value_parser = parse_rules)]
+        lifecycle_rules: Option<LifecycleRules>,
+        /// Refuse writes that add objects beyond this count; "none" removes the limit
+        #[arg(long, value_name = "COUNT", group = "settings", value_parser = parse_limit)]
+        max_objects: Option<Limit>,
+        /// Refuse writes that add bytes beyond this size; "none" removes the limit
+        #[arg(long, value_name = "BYTES", group = "settings", value_parser = parse_limit)]
+        max_bytes: Option<Limit>,
     },
     /// List all buckets, or one page of them
     List {
@@ -70,8 +103,18 @@ pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Re
             versioning,
             version_floor,
             change_retention_s,
+            lifecycle_rules,
+            max_objects,
+            max_bytes,
         } => {
-            let options = BucketOptions { versioning, version_floor, stripe_depth, change_retention_s };
+            let options = BucketOptions {
+                versioning,
+                version_floor,
+                stripe_depth,
+                change_retention_s,
+                lifecycle_rules: lifecycle_rules.unwrap_or_default(),
+                quota: Quota { max_objects, max_bytes },
+            };
             session.client.create_bucket_with_options(&bucket, stripe_count, options).await?;
             session.print_result(Output::Done, &format!("created bucket {bucket}"))
         }
@@ -94,16 +137,59 @@ pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Re
             session.print_result(Output::BucketPage(page), &text)
         }
         BucketCommand::Get { bucket } => print_bucket(session, session.client.get_bucket(&bucket).await?),
-        BucketCommand::Update { bucket, versioning, change_retention_s } => {
-            let update = BucketUpdate { versioning: versioning.then_some(true), change_retention_s };
+        BucketCommand::Update {
+            bucket,
+            versioning,
+            change_retention_s,
+            lifecycle_rules,
+            max_objects,
+            max_bytes,
+        } => {
+            let mut quota = None;
+            if max_objects.is_some() || max_bytes.is_some() {
+                let current = session.client.get_bucket(&bucket).await?.quota.unwrap_or_default();
+                quota = Some(Quota {
+                    max_objects: max_objects.map_or(current.max_objects, |limit| limit.0),
+                    max_bytes: max_bytes.map_or(current.max_bytes, |limit| limit.0),
+                });
+            }
+            let update = BucketUpdate {
+                versioning: versioning.then_some(true),
+                change_retention_s,
+                lifecycle_rules,
+                quota,
+            };
             print_bucket(session, session.client.update_bucket(&bucket, update).await?)
         }
     }
 }
 
 fn print_bucket(session: &Session, bucket: BucketSummary) -> Result<()> {
-    let table = format_buckets(std::slice::from_ref(&bucket));
-    session.print_result(Output::Bucket(bucket), &table)
+    let mut text = format_buckets(std::slice::from_ref(&bucket));
+    if let Some(Quota { max_objects, max_bytes }) = bucket.quota {
+        let row = [max_objects, max_bytes].map(format_optional);
+        text += &format!("\n\n{}", format_table_with_header(["MAX OBJECTS", "MAX BYTES"], [row]));
+    }
+    if !bucket.lifecycle_rules.is_empty() {
+        text += &format!("\n\n{}", format_rules(&bucket.lifecycle_rules));
+    }
+    session.print_result(Output::Bucket(bucket), &text)
+}
+
+fn format_optional(value: Option<u64>) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+fn format_rules(rules: &[LifecycleRule]) -> String {
+    let rows = rules.iter().map(|rule| {
+        let [expire, noncurrent, abort] =
+            [rule.expire_after_s, rule.noncurrent_after_s, rule.abort_uploads_after_s].map(format_optional);
+        [format!("{:?}", rule.prefix), expire, noncurrent, abort, rule.is_paused.to_string()]
+    });
+    format_table_with_header(
+        ["RULE PREFIX", "EXPIRE AFTER (s)", "NONCURRENT AFTER (s)", "ABORT UPLOADS AFTER (s)", "PAUSED"],
+        rows,
+    )
 }
 
 fn format_buckets(buckets: &[BucketSummary]) -> String {

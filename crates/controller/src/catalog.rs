@@ -150,7 +150,7 @@ impl Catalog {
         name: &str,
         stripe_count: u16,
         creation_token: u64,
-        options: BucketOptions,
+        options: &BucketOptions,
         created_at: Timestamp,
     ) -> Result<Option<CatalogEntry>, Error> {
         validate_range("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;

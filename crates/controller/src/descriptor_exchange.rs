@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use zonemeta_protocol::{
     BucketDescriptor, BucketId, BucketLayout, BucketSettings, DescriptorPage, ERA_SHIFT,
-    MAX_PAGE_DESCRIPTOR_COUNT, Operation, PositionRange,
+    MAX_PAGE_DESCRIPTOR_COUNT, MAX_PAGE_RULE_BYTES, Operation, PositionRange,
 };
 use zonemeta_replication::MachineContext;
 
@@ -36,9 +36,16 @@ impl CatalogDescriptors {
         is_provisional: bool,
     ) -> DescriptorPage {
         let remainder = &self.0[self.0.partition_point(|(layout, _)| layout.bucket_id < first_id)..];
-        let descriptors = (remainder.iter().take(MAX_PAGE_DESCRIPTOR_COUNT))
+        let mut rule_bytes = 0;
+        let page_count = (remainder.iter().take(MAX_PAGE_DESCRIPTOR_COUNT))
+            .take_while(|(_, descriptor)| {
+                rule_bytes += descriptor.settings.estimate_rule_bytes();
+                rule_bytes <= MAX_PAGE_RULE_BYTES
+            })
+            .count();
+        let descriptors = (remainder.iter().take(page_count))
             .filter(|(layout, _)| layout.iter_slots_in(range).next().is_some());
-        let next_id = remainder.get(MAX_PAGE_DESCRIPTOR_COUNT).map(|(layout, _)| layout.bucket_id);
+        let next_id = remainder.get(page_count).map(|(layout, _)| layout.bucket_id);
         DescriptorPage { first_id, next_id, descriptors: descriptors.cloned().collect(), is_provisional }
     }
 }

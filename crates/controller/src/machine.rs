@@ -305,18 +305,14 @@ impl ControlMachine {
                 catalog.check_name_limit(name, self.measurements.find_catalog_limit(node_ids))?;
                 let created_at = context.get_timestamp();
                 let initial_update = options.get_initial_update();
-                if initial_update.is_some() {
+                if let Some(update) = &initial_update {
                     let cluster_version = self.cluster_version.max(context.cluster_version);
-                    Feature::ChangeFeed.check_enabled(cluster_version, "change_retention_s")?;
-                    validate_range(
-                        "change_retention_s",
-                        options.change_retention_s,
-                        0,
-                        zonemeta_protocol::limits::MAX_CHANGE_RETENTION_S,
-                    )?;
+                    let subject = "change_retention_s, lifecycle_rules or quota";
+                    Feature::BucketSettings.check_enabled(cluster_version, subject)?;
+                    update.validate()?;
                 }
                 let mut entry =
-                    catalog.create_bucket(name, *stripe_count, *creation_token, *options, created_at)?;
+                    catalog.create_bucket(name, *stripe_count, *creation_token, options, created_at)?;
                 if let (Some(entry), Some(update)) = (&mut entry, &initial_update) {
                     crate::bucket_updates::begin_initial_update(entry, update)?;
                 }

@@ -2,7 +2,7 @@
 
 use zonemeta_protocol::{
     BucketDescriptor, BucketId, BucketSettings, BucketState, BucketStatus, CatalogSummary, DescriptorPage,
-    DescriptorReport, MAX_PAGE_DESCRIPTOR_COUNT,
+    DescriptorReport, MAX_PAGE_DESCRIPTOR_COUNT, MAX_PAGE_RULE_BYTES,
 };
 
 use crate::machine::ObjectMachine;
@@ -46,8 +46,9 @@ impl ObjectMachine {
         let descriptors = (self.buckets.iter_descriptors(page.first_id))
             .take_while(|(bucket_id, _)| page.next_id.is_none_or(|next_id| *bucket_id < next_id))
             .filter(|(bucket_id, _)| catalog.current_ids.contains_id(*bucket_id));
+        let mut rule_bytes = 0;
         for (bucket_id, stored) in descriptors {
-            if report.newer_settings.len() == MAX_PAGE_DESCRIPTOR_COUNT {
+            if report.newer_settings.len() == MAX_PAGE_DESCRIPTOR_COUNT || rule_bytes > MAX_PAGE_RULE_BYTES {
                 report.next_id = Some(bucket_id);
                 break;
             }
@@ -55,6 +56,7 @@ impl ObjectMachine {
             if stored.settings
                 != *index.map_or(&initial_settings, |index| &page.descriptors[index].1.settings)
             {
+                rule_bytes += stored.settings.estimate_rule_bytes();
                 report.newer_settings.push((bucket_id, stored.settings.clone()));
             }
             report.deleted_ids.extend(stored.was_deleted.then_some(bucket_id));

@@ -6,8 +6,14 @@ use common::*;
 use zonemeta_protocol::BucketState::{Deleted, Fenced};
 use zonemeta_protocol::*;
 
-const VERSIONED: BucketSettings =
-    BucketSettings { generation: 5, versioning: true, feed: None, is_initial: false };
+const VERSIONED: BucketSettings = BucketSettings {
+    generation: 5,
+    versioning: true,
+    feed: None,
+    is_initial: false,
+    lifecycle_rules: Vec::new(),
+    quota: None,
+};
 
 fn build_update(layout: BucketLayout) -> ShardRequest {
     let command = BucketCommand::MergeDescriptor(VERSIONED.into());

@@ -8,8 +8,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_CHANGE_RETENTION_S, validate_range};
-use crate::{CONTROLLER_COUNTS_PER_ERA, Error};
+use crate::limits::{MAX_CHANGE_RETENTION_S, validate_integer, validate_range};
+use crate::{CONTROLLER_COUNTS_PER_ERA, Error, LifecycleRule, LifecycleRules};
 
 /// Requires the tagged encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,19 @@ pub struct BucketSettings {
     pub feed: Option<FeedSettings>,
     /// Whether the update is part of the bucket's creation. No shard accepts a write before it has these settings.
     pub is_initial: bool,
+    pub lifecycle_rules: Vec<LifecycleRule>,
+    /// `None` without a limit.
+    pub quota: Option<Quota>,
+}
+
+/// Limits on a bucket's usage. `None` is no limit. Requires the tagged encoding.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Quota {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_objects: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +64,25 @@ pub struct BucketUpdate {
     pub versioning: Option<bool>,
     /// How long the change feed keeps each change. 0 turns it off.
     pub change_retention_s: Option<u64>,
+    /// Replaces all rules.
+    pub lifecycle_rules: Option<LifecycleRules>,
+    /// Replaces both limits. One without a limit removes the quota.
+    pub quota: Option<Quota>,
+}
+
+impl BucketUpdate {
+    pub fn validate(&self) -> Result<(), Error> {
+        validate_range(
+            "change_retention_s",
+            self.change_retention_s.unwrap_or(0),
+            0,
+            MAX_CHANGE_RETENTION_S,
+        )?;
+        let Quota { max_objects, max_bytes } = self.quota.unwrap_or_default();
+        validate_integer("quota.max_objects", max_objects.unwrap_or(0))?;
+        validate_integer("quota.max_bytes", max_bytes.unwrap_or(0))?;
+        self.lifecycle_rules.as_ref().map_or(Ok(()), |rules| LifecycleRule::validate_rules(&rules.0))
+    }
 }
 
 impl BucketSettings {
@@ -61,8 +93,8 @@ impl BucketSettings {
 
     /// Returns the settings of `bucket` after `update`, with the same `generation`.
     pub fn apply_update(&self, bucket: &str, update: &BucketUpdate) -> Result<BucketSettings, Error> {
-        let BucketUpdate { versioning, change_retention_s } = *update;
-        validate_range("change_retention_s", change_retention_s.unwrap_or(0), 0, MAX_CHANGE_RETENTION_S)?;
+        update.validate()?;
+        let BucketUpdate { versioning, change_retention_s, ref lifecycle_rules, quota } = *update;
         if self.versioning && versioning == Some(false) {
             return Err(Error::invalid_argument(
                 "versioning is false, and the bucket has versioning; it can be turned on, but not off",
@@ -73,7 +105,18 @@ impl BucketSettings {
             Some(0) => None,
             Some(retention_s) => Some(FeedSettings { bucket: bucket.to_owned(), retention_s }),
         };
-        Ok(BucketSettings { versioning: versioning.unwrap_or(self.versioning), feed, ..*self })
+        Ok(BucketSettings {
+            versioning: versioning.unwrap_or(self.versioning),
+            feed,
+            lifecycle_rules: lifecycle_rules.as_ref().map_or(&self.lifecycle_rules, |rules| &rules.0).clone(),
+            quota: quota.or(self.quota).filter(|quota| *quota != Quota::default()),
+            ..*self
+        })
+    }
+
+    /// Returns the size of the part that has no small bound.
+    pub fn estimate_rule_bytes(&self) -> usize {
+        LifecycleRule::estimate_size_bytes(&self.lifecycle_rules)
     }
 
     /// Keeps the higher `generation`. Versioning stays on even if that lacks it, as one from a recovered controller can:

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BucketId, BucketLayout, BucketSettings, BucketSignature, BucketState, BucketStatus, BucketUpdate,
-    DescriptorReport, PlacementRequest, PlacementResponse, RequestFences, Timestamp, UpdateState, UsedTimes,
-    Uuid, codec,
+    DescriptorReport, LifecycleRules, PlacementRequest, PlacementResponse, Quota, RequestFences, Timestamp,
+    UpdateState, UsedTimes, Uuid, codec,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub enum DeletionPhase {
 }
 
 /// The properties of a new bucket, besides its stripe count. Those of a [`BucketUpdate`] can change later.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketOptions {
     /// Whether puts and deletes keep the previous versions of a key.
     pub versioning: bool,
@@ -36,13 +36,22 @@ pub struct BucketOptions {
     /// See [`BucketUpdate::change_retention_s`].
     #[serde(default, with = "codec::tagged_only")]
     pub change_retention_s: u64,
+    #[serde(default, with = "codec::tagged_only")]
+    pub lifecycle_rules: LifecycleRules,
+    #[serde(default, with = "codec::tagged_only")]
+    pub quota: Quota,
 }
 
 impl BucketOptions {
     /// Returns the settings that no write carries, so that the shards must store them before the first one.
     pub fn get_initial_update(&self) -> Option<BucketUpdate> {
-        let change_retention_s = Some(self.change_retention_s);
-        (self.change_retention_s > 0).then(|| BucketUpdate { change_retention_s, ..BucketUpdate::default() })
+        let update = BucketUpdate {
+            versioning: None,
+            change_retention_s: Some(self.change_retention_s).filter(|&retention_s| retention_s > 0),
+            lifecycle_rules: Some(self.lifecycle_rules.clone()).filter(|rules| !rules.0.is_empty()),
+            quota: Some(self.quota).filter(|quota| *quota != Quota::default()),
+        };
+        (update != BucketUpdate::default()).then_some(update)
     }
 }
 
@@ -129,9 +138,12 @@ impl CatalogEntry {
         BucketSettings { versioning, ..self.updates.published.clone() }
     }
 
-    /// Returns the memory of `deleted` and `fences`.
+    /// Returns the memory of `deleted`, `fences` and the lifecycle rules.
     pub fn estimate_history_bytes(&self) -> usize {
-        size_of_val(&self.deleted[..]) + self.fences.get_uuid_count() * size_of::<Uuid>()
+        let settings = self.updates.pending.iter().chain([&self.updates.published]);
+        size_of_val(&self.deleted[..])
+            + self.fences.get_uuid_count() * size_of::<Uuid>()
+            + settings.map(BucketSettings::estimate_rule_bytes).sum::<usize>()
     }
 
     /// Returns the era of the controller that last changed the entry.

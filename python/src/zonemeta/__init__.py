@@ -10,7 +10,20 @@ from zonemeta.errors import (
     PreconditionFailed,
     RetryLater,
 )
-from zonemeta.types import Delete, Get, Location, Outcome, PartReference, Put, Record, Relocate, UpdateMetadata, Written
+from zonemeta.types import (
+    Delete,
+    Get,
+    LifecycleRule,
+    Location,
+    Outcome,
+    PartReference,
+    Put,
+    Quota,
+    Record,
+    Relocate,
+    UpdateMetadata,
+    Written,
+)
 
 __all__ = [
     "Client",
@@ -18,6 +31,7 @@ __all__ = [
     "Delete",
     "Error",
     "Get",
+    "LifecycleRule",
     "Location",
     "NoSuchBucket",
     "NoSuchKey",
@@ -26,6 +40,7 @@ __all__ = [
     "PartReference",
     "PreconditionFailed",
     "Put",
+    "Quota",
     "Record",
     "Relocate",
     "RetryLater",

@@ -84,23 +84,34 @@ class Client:
         stripe_depth: int | None = None,
         versioning: bool = False,
         change_retention_s: int = 0,
+        lifecycle_rules: Sequence[types.LifecycleRule] = (),
+        quota: types.Quota | None = None,
     ) -> None:
         body = {"bucket": bucket, "stripe_count": stripe_count, "stripe_depth": stripe_depth, "versioning": versioning}
-        # A node of 0.3.0 refuses the field.
-        body.update({"change_retention_s": change_retention_s} if change_retention_s else {})
+        # A node of 0.3.0 refuses these fields.
+        settings = {"change_retention_s": change_retention_s, "lifecycle_rules": lifecycle_rules, "quota": quota}
+        body.update({name: value for name, value in settings.items() if value})
         self._execute_request("create_bucket", Request(body, is_write=True), dict)
 
     def get_bucket(self, bucket: str) -> types.Bucket:
         return self._execute_read("get_bucket", types.Bucket, bucket=bucket)
 
     def update_bucket(
-        self, bucket: str, *, versioning: bool | None = None, change_retention_s: int | None = None
+        self,
+        bucket: str,
+        *,
+        versioning: bool | None = None,
+        change_retention_s: int | None = None,
+        lifecycle_rules: Sequence[types.LifecycleRule] | None = None,
+        quota: types.Quota | None = None,
     ) -> types.Bucket:
         """Returns once no write can follow the previous settings.
 
         `versioning` can be turned on, and not off. A `change_retention_s` of 0 turns the change feed off.
+        `lifecycle_rules` replaces all rules, and `quota` both limits, so `[]` and `Quota()` remove them.
         """
         body = {"bucket": bucket, "versioning": versioning, "change_retention_s": change_retention_s}
+        body.update({"lifecycle_rules": lifecycle_rules, "quota": quota})
         return self._execute_request("update_bucket", Request(body, is_write=True), types.Bucket)
 
     def delete_bucket(self, bucket: str) -> None:

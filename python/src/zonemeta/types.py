@@ -67,6 +67,21 @@ class PartReference(Struct):
     checksum: str
 
 
+class LifecycleRule(Struct, frozen=True, omit_defaults=True):
+    """Needs at least one age. Of several rules that cover a key, the shortest age applies."""
+
+    prefix: str = ""
+    expire_after_s: int | None = None
+    noncurrent_after_s: int | None = None
+    abort_uploads_after_s: int | None = None
+    is_paused: bool = False
+
+
+class Quota(Struct, frozen=True, omit_defaults=True):
+    max_objects: int | None = None
+    max_bytes: int | None = None
+
+
 class Bucket(Struct):
     name: str
     stripe_count: int
@@ -75,6 +90,8 @@ class Bucket(Struct):
     created_at: datetime
     stripe_depth: int = 0
     change_retention_s: int = 0
+    lifecycle_rules: list[LifecycleRule] = []
+    quota: Quota | None = None
 
 
 class Written(Struct):

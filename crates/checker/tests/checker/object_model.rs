@@ -90,6 +90,8 @@ fn reject_unversioned_overwrite_and_stale_settings_after_update() {
         let (name, created_at) = ("bucket".into(), Timestamp(0));
         Output::Bucket(BucketSummary {
             change_retention_s: 0,
+            lifecycle_rules: Vec::new(),
+            quota: None,
             name,
             stripe_count: 1,
             stripe_depth: 0,

@@ -39,7 +39,7 @@ impl CreationTask {
                 name: self.bucket.clone(),
                 stripe_count: self.stripe_count.unwrap_or(DEFAULT_STRIPE_COUNT),
                 creation_token: self.creation_token,
-                options: self.options,
+                options: self.options.clone(),
             };
             context.start_call(0, CallRequest::from_control(request));
             return Ok(None);
@@ -79,5 +79,7 @@ pub(super) fn summarize_bucket(entry: CatalogEntry) -> Option<BucketSummary> {
         version_floor: info.version_base,
         created_at: info.created_at,
         change_retention_s,
+        lifecycle_rules: entry.updates.published.lifecycle_rules,
+        quota: entry.updates.published.quota,
     })
 }

@@ -209,6 +209,8 @@ fn list_buckets_over_several_pages() {
     }
     let expected = BucketSummary {
         change_retention_s: 0,
+        lifecycle_rules: Vec::new(),
+        quota: None,
         stripe_depth: 0,
         name: BUCKET.into(),
         stripe_count: 2,

@@ -1,10 +1,13 @@
 //! The operations on buckets.
 
 use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH, MAX_VERSION_FLOOR};
-use zonemeta_protocol::{BucketOptions, BucketPage, BucketSummary, BucketUpdate, ListBucketPage, Operation};
+use zonemeta_protocol::{
+    BucketOptions, BucketPage, BucketSummary, BucketUpdate, LifecycleRule, LifecycleRules, ListBucketPage,
+    Operation, Quota,
+};
 
 use super::define_endpoints;
-use crate::grpc::{convert_fields, proto};
+use crate::grpc::{convert_fields, convert_values, proto};
 use crate::request::{define_request, narrow_integer};
 
 define_endpoints! {
@@ -23,11 +26,15 @@ define_request! {
         versioning: Option<bool>,
         version_floor: Option<u64>,
         change_retention_s: Option<u64>,
+        lifecycle_rules: Option<LifecycleRules>,
+        quota: Option<Quota>,
     } => {
         let stripe_count = narrow_integer("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;
         let options = BucketOptions {
             versioning: versioning.unwrap_or(false),
             change_retention_s: change_retention_s.unwrap_or(0),
+            lifecycle_rules: lifecycle_rules.unwrap_or_default(),
+            quota: quota.unwrap_or_default(),
             version_floor: narrow_integer("version_floor", version_floor, 0, MAX_VERSION_FLOOR)?.unwrap_or(0),
             stripe_depth: narrow_integer("stripe_depth", stripe_depth, 0, MAX_STRIPE_DEPTH)?.unwrap_or(0),
         };
@@ -38,8 +45,16 @@ define_request! {
 define_request! { GetBucketRequest { bucket: String } => Operation::GetBucket { bucket } }
 
 define_request! {
-    UpdateBucketRequest { bucket: String, versioning: Option<bool>, change_retention_s: Option<u64> } =>
-        Operation::UpdateBucket { bucket, update: BucketUpdate { versioning, change_retention_s } }
+    UpdateBucketRequest {
+        bucket: String,
+        versioning: Option<bool>,
+        change_retention_s: Option<u64>,
+        lifecycle_rules: Option<LifecycleRules>,
+        quota: Option<Quota>,
+    } => {
+        let update = BucketUpdate { versioning, change_retention_s, lifecycle_rules, quota };
+        Operation::UpdateBucket { bucket, update }
+    }
 }
 
 define_request! { DeleteBucketRequest { bucket: String } => Operation::DeleteBucket { bucket } }
@@ -56,6 +71,19 @@ define_request! {
 convert_fields! {
     BucketPage => proto::BucketList { buckets, next_continuation_token }
     BucketSummary => proto::Bucket {
-        name, stripe_count, stripe_depth, versioning, version_floor, created_at, change_retention_s
+        name, stripe_count, stripe_depth, versioning, version_floor, created_at, change_retention_s,
+        lifecycle_rules, quota
     }
+    LifecycleRule => proto::LifecycleRule {
+        prefix, expire_after_s, noncurrent_after_s, abort_uploads_after_s, is_paused
+    }
+    proto::LifecycleRule => LifecycleRule {
+        prefix, expire_after_s, noncurrent_after_s, abort_uploads_after_s, is_paused
+    }
+    Quota => proto::Quota { max_objects, max_bytes }
+    proto::Quota => Quota { max_objects, max_bytes }
+}
+
+convert_values! {
+    proto::LifecycleRules => LifecycleRules: |list| LifecycleRules(list.rules.convert()?);
 }

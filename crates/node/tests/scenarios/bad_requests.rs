@@ -172,10 +172,10 @@ impl Generator {
                 stripe_count: self.draw_stripe_count(),
                 creation_token: attempt,
                 options: BucketOptions {
-                    change_retention_s: 0,
                     stripe_depth: self.choose_value(&[0, 1, u8::MAX]),
                     versioning: self.random.random(),
                     version_floor: self.draw_integer(),
+                    ..Default::default()
                 },
             },
             2 => ControlRequest::ListBuckets { start_after: name },

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use crate::limits::{
     MAX_PAGE_ENTRIES, MAX_RESTORED_VERSION_FLOOR, MAX_STRIPE_COUNT, validate_bucket_name, validate_range,
 };
-use crate::{BucketOptions, Error, Timestamp, codec};
+use crate::{BucketOptions, Error, LifecycleRule, Quota, Timestamp, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct BucketSummary {
@@ -22,6 +22,11 @@ pub struct BucketSummary {
     /// 0 without a change feed. JSON omits 0.
     #[serde(default, with = "codec::tagged_only")]
     pub change_retention_s: u64,
+    /// JSON omits an empty list.
+    #[serde(default, with = "codec::tagged_only")]
+    pub lifecycle_rules: Vec<LifecycleRule>,
+    #[serde(default, with = "codec::tagged_only")]
+    pub quota: Option<Quota>,
 }
 
 impl Serialize for BucketSummary {
@@ -34,12 +39,19 @@ impl Serialize for BucketSummary {
             version_floor,
             created_at,
             change_retention_s,
+            lifecycle_rules,
+            quota,
         } = self;
         // The binary encoding is positional, so it cannot omit a field.
         let has_depth = *stripe_depth > 0 || !serializer.is_human_readable();
-        let has_feed = *change_retention_s > 0 && codec::has_names(serializer.is_human_readable());
-        let mut fields = serializer
-            .serialize_struct("BucketSummary", 5 + usize::from(has_depth) + usize::from(has_feed))?;
+        let settings = [*change_retention_s > 0, !lifecycle_rules.is_empty(), quota.is_some()];
+        let has_names = codec::has_names(serializer.is_human_readable());
+        if !has_names && settings.contains(&true) {
+            codec::request_tagging();
+        }
+        let [has_feed, has_rules, has_quota] = settings.map(|is_set| is_set && has_names);
+        let optional_count: usize = [has_depth, has_feed, has_rules, has_quota].map(usize::from).iter().sum();
+        let mut fields = serializer.serialize_struct("BucketSummary", 5 + optional_count)?;
         fields.serialize_field("name", name)?;
         fields.serialize_field("stripe_count", stripe_count)?;
         if has_depth {
@@ -50,6 +62,12 @@ impl Serialize for BucketSummary {
         fields.serialize_field("created_at", created_at)?;
         if has_feed {
             fields.serialize_field("change_retention_s", change_retention_s)?;
+        }
+        if has_rules {
+            fields.serialize_field("lifecycle_rules", lifecycle_rules)?;
+        }
+        if has_quota {
+            fields.serialize_field("quota", quota)?;
         }
         fields.end()
     }
@@ -85,6 +103,7 @@ pub struct BucketPage {
 
 pub(super) fn validate_creation(stripe_count: Option<u16>, options: &BucketOptions) -> Result<(), Error> {
     validate_range("version_floor", options.version_floor, 0, MAX_RESTORED_VERSION_FLOOR)?;
+    options.get_initial_update().map_or(Ok(()), |update| update.validate())?;
     stripe_count.map_or(Ok(()), validate_stripe_count)
 }
 

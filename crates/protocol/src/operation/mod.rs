@@ -157,8 +157,8 @@ define_operation_table! {
     CreateBucket { bucket, stripe_count, options } => "create_bucket", Administer, Unrepeatable, Bucket(bucket),
         Memory::NONE, buckets::validate_creation(*stripe_count, options);
     GetBucket { bucket } => "get_bucket", Read, Any, Bucket(bucket), Memory::NONE, Ok(());
-    UpdateBucket { bucket, .. } => "update_bucket", Administer, Unrepeatable, Bucket(bucket),
-        Memory::STRIPE_CALLS, Ok(());
+    UpdateBucket { bucket, update } => "update_bucket", Administer, Unrepeatable, Bucket(bucket),
+        Memory::STRIPE_CALLS, update.validate();
     DeleteBucket { bucket } => "delete_bucket", Administer, Unrepeatable, Bucket(bucket),
         Memory::STRIPE_CALLS, Ok(());
     ListBuckets {} => "list_buckets", Read, Paged, Catalog, Memory::CATALOG, Ok(());
