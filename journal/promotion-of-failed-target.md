@@ -7,4 +7,17 @@ membership change can follow an unconfirmed one, and the move can no longer be c
 The leader now also confirms if the target is down, and a live extra copy in another zone than its own has the `LeaveJoint` entry. That entry is above the base entry, so two zones keep
 a complete copy when the source is erased. The source has had no vote since `LeaveJoint`, so no quorum changes.
 
-A shard without such an extra copy still waits for the target or the zone. The seed is the only test.
+A shard without such an extra copy still waits for the target or the zone.
+
+## The extra copy could then be dropped
+
+After that confirmation, the extra copy has the only rows outside the leader's zone. The planner still dropped it when its node was low on space, or promoted it and
+cancelled that move, and the leader then erased it. The loss of the leader's disk would have lost every row.
+
+A rule in the planner alone is not enough: its input is seconds old, and it reaches the removal by two paths. The leader therefore removes no learner that may have rows while the
+standbys vote and no second voter has acknowledged the latest reconfiguration. That entry is above the standbys' base entry, and a voter acknowledges it only if it is
+complete, or has a tail, which requires two complete voters. A new leader knows nothing of a learner's rows, and keeps it. No quorum changes, and other membership changes proceed.
+
+The planner also stops choosing such a copy for space, because it would free none. The cost is that a node can fill up with copies of shards that have one live voter, until their rebuilds end.
+
+Tests: `retain_dropped_copy_until_second_voter_has_its_entries`, `drop_no_complete_extra_copy_for_space_while_its_shard_has_one_live_voter`.

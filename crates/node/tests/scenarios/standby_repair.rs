@@ -1,10 +1,11 @@
 //! Repair while the leader has the only current copy of the rows.
 
-use zonemeta_protocol::NodeId;
+use zonemeta_protocol::{NodeId, ShardChange};
 use zonemeta_replication::row_keys;
 use zonemeta_storage::memory::{EngineFaults, StagingSpace};
 
 use crate::harness::*;
+use crate::moves::start_move;
 use crate::standbys::*;
 
 /// Damages the rows from `key-1` up to `key-2`.
@@ -150,4 +151,38 @@ fn erase_no_rows_on_which_the_entries_of_standbys_build() {
     cluster[leader].wipe_disk();
     cluster[follower].disk.set_engine_faults(EngineFaults::default());
     assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn retain_dropped_copy_until_second_voter_has_its_entries() {
+    for is_dropped_as_move_target in [false, true] {
+        let Outage { mut cluster, leader, follower, absent, .. } = start_with_standbys(|_| ());
+        let [target, extra] = [(); 2].map(|()| cluster.add_node(follower));
+        cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(extra)));
+        cluster.wait_until("the extra copy has the rows", |cluster| cluster.get_applied_index(extra) > 0);
+        start_move(&mut cluster, SHARD, follower, target);
+        cluster.wait_until("the target votes", |cluster| {
+            cluster.find_replica(leader, SHARD).unwrap().voters.contains(&target)
+        });
+        cluster[target].power_off();
+        cluster.put_values(SHARD, 5, 2);
+        cluster.wait_until("the source is erased", |cluster| cluster.find_replica(follower, SHARD).is_none());
+        if is_dropped_as_move_target {
+            cluster
+                .network
+                .hold_packets(move |header| header.from == extra && header.shard_id == Some(SHARD));
+            cluster.put_value(SHARD, "not-on-extra-copy", 2);
+            cluster.run_for(3 * SECOND);
+            start_move(&mut cluster, SHARD, target, extra);
+            assert_eq!(cluster.reconfigure_shard(SHARD, ShardChange::CancelMove).pending_move, None);
+            cluster.network.remove_all_rules();
+        } else {
+            cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(None));
+        }
+        cluster.run_for(5 * SECOND);
+        assert!(cluster.find_replica(extra, SHARD).is_some(), "the only copy outside the leader is erased");
+        [target, absent].into_iter().for_each(|node_id| cluster[node_id].power_on());
+        cluster.wait_until("the copy is erased", |cluster| cluster.find_replica(extra, SHARD).is_none());
+        cluster.assert_shard_recovery(SHARD);
+    }
 }

@@ -25,7 +25,9 @@ pub fn drop_extra_copies(cluster: &Cluster, plan: &mut Plan) {
             } else {
                 is_target_lost(node)
             };
-            is_lost || is_low_on_space(node) && relieved_nodes.insert(node_id)
+            // The leader retains such a copy until a second voter has its entries, so dropping it would free nothing.
+            let is_second_copy = load.is_extra_copy_complete && cluster.count_live_voters(shard) < 2;
+            is_lost || !is_second_copy && is_low_on_space(node) && relieved_nodes.insert(node_id)
         });
         let change = ShardChange::SetExtraCopy(None);
         if load.are_voters_caught_up && cluster.count_live_voters(shard) == ZONE_COUNT {

@@ -333,3 +333,29 @@ fn move_voters_off_a_full_node_during_a_zone_outage_while_its_zone_has_space() {
         assert!(model.get_node(NodeId(2)).disk.unwrap().available_bytes >= (target_gib << 30) / 10);
     }
 }
+
+#[test]
+fn drop_no_complete_extra_copy_for_space_while_its_shard_has_one_live_voter() {
+    let mut model = Model::new([3; 3], 16, 0);
+    limit_disks(&mut model, &[], 0);
+    model.stop_nodes(&model.list_zone(2));
+    model.has_standbys = true;
+    model.run_rounds(1_100);
+    model.input.settings.max_copies_per_node = 0;
+    let failed = model.list_zone(0)[0];
+    model.stop_nodes(&[failed]);
+    model.run_rounds(2);
+    let count_copies = |model: &Model, has_single_voter| {
+        let groups = model.input.map.iter_groups().filter(|shard| shard.extra_copy.is_some());
+        groups.filter(|shard| shard.nodes.contains(&failed) == has_single_voter).count()
+    };
+    let (single_voter_count, other_count) = (count_copies(&model, true), count_copies(&model, false));
+    for node_id in model.list_zone(1) {
+        let used_bytes =
+            model.iter_replicas(node_id).map(|shard| model.shards[shard.id.0 as usize].size_bytes).sum();
+        model.disk_bytes.insert(node_id, used_bytes);
+    }
+    model.run_rounds(100);
+    assert!(count_copies(&model, false) < other_count);
+    assert_eq!(count_copies(&model, true), single_voter_count);
+}

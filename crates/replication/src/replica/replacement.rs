@@ -116,8 +116,16 @@ impl Replica {
         let node_id = learner.id.get_node_id();
         // A learner on this node was to replace this disk, which is attached again.
         node_id != context.node_id
-            && self.header.descriptor.has_replica_on(node_id)
+            && (self.header.descriptor.has_replica_on(node_id) || self.may_hold_second_copy(learner))
             && Self::find_replacement_disk(context, learner).is_none()
+    }
+
+    /// While commits rest on standbys, a learner can have the only other copy of the rows on which their entries build.
+    fn may_hold_second_copy(&self, learner: &Member) -> bool {
+        let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(learner.id));
+        self.header.membership.are_standbys_voting()
+            && self.compute_released_index() < self.raft.get_reconfiguration_index()
+            && follower.is_none_or(|follower| follower.has_had_rows != Some(false))
     }
 
     fn find_disk_without_replica(&self, context: &ReplicaContext, node_id: NodeId) -> Option<DiskId> {
