@@ -26,8 +26,13 @@ every acknowledged write that the survivor has, and omit every aborted one.
 | Acknowledge once two zones have stored the commit | A second round trip and sync, and X stays |
 | **Apply the entries with a known commit, and keep the others in a file** | Built. `admin salvage` exports them |
 
-An omitted write is a loss that the command announces and that can be undone. An applied aborted write replaces a valid record by one without bytes.
-Where the voters were lost one after the other while S kept running, Y cannot have happened, and `--include-unconfirmed` loses nothing. Only the operator knows that.
+An omitted write is lost like those that never reached S, which the command announces. An omitted put can be salvaged. An omitted delete cannot, but its garbage is omitted with it,
+so the object returns with its bytes unless the grace period has passed. An applied aborted write replaces a valid record by one without bytes.
+
+**Wrong guess:** that Y cannot have happened if the voters were lost one after the other while S kept running. The remaining voter and the standbys can form a quorum without S.
+
+`--include-unconfirmed` skips the controller. In Y its unconfirmed entry can be the decision of a deletion that the next leader aborted, and the bucket can have objects on intact shards.
+In X the omitted decision is a lost deletion, and the bucket exists again and keeps its writes.
 
 **Wrong guess:** that this must lose the last write of every idle shard whose survivor has restarted. The leader already sends an idle follower the commit index, and
 each replica now logs it at its next tick. That is at most one small record per replica and tick, and no request waits for it.
@@ -45,3 +50,5 @@ clock time T as for a new write after the clocks were set back to T. It must acc
 
 `apply_no_write_that_the_lost_quorum_reported_as_not_committed`, `apply_no_aborted_write_`, and `keep_last_write_of_idle_shard_whose_survivor_has_rebooted`.
 `keep_every_entry_of_survivor_and_reuse_no_lost_version` and `serve_nothing_until_second_zone_has_rows` required X to be applied, and now do so for the order of `--include-unconfirmed`.
+`acknowledge_no_put_after_recovery_during_deletion` required X for the controller. It now gives the survivor the commit first, and
+`lose_no_put_after_recovery_that_may_omit_last_step_of_deletion` runs the earlier schedule, in which the bucket must be either deleted or durable.

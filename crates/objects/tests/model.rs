@@ -39,7 +39,7 @@ struct Write {
 
 enum Expectation {
     Get { key_index: usize, first_state_index: usize },
-    Outcome { write_index: usize, was_expired: bool },
+    Outcome { write_index: usize, was_expired: bool, is_early: bool },
     BucketState,
 }
 
@@ -206,7 +206,9 @@ impl Simulation {
                 if is_put { build_mutation(&list_locations(write_index)) } else { Mutation::Delete };
             build_write(KEYS[key_index], uuid, condition, mutation)
         };
-        self.submit_request(request, Expectation::Outcome { write_index, was_expired: is_reported_expired });
+        let is_early = get_uuid_time_ms(uuid) > self.shard.now.wall_ms + 100;
+        let was_expired = is_reported_expired;
+        self.submit_request(request, Expectation::Outcome { write_index, was_expired, is_early });
     }
 
     /// A put is identified by its record row, and a delete by its outcome row.
@@ -260,12 +262,15 @@ impl Simulation {
                 );
                 "record"
             }
-            (Expectation::Outcome { write_index, was_expired }, Ok(Reply::Outcome(outcome))) => {
+            (Expectation::Outcome { write_index, was_expired, .. }, Ok(Reply::Outcome(outcome))) => {
                 assert!(!was_expired || outcome == WriteOutcome::Expired, "write {write_index} was revived");
                 self.check_outcome(write_index, outcome)
             }
             (Expectation::Outcome { .. }, Err(Rejection::BucketFenced)) => "bucket_fenced",
-            (Expectation::Outcome { .. }, Err(zonemeta_replication::MedianClock::FUTURE_ID_REJECTION)) => {
+            (
+                Expectation::Outcome { is_early: true, .. },
+                Err(zonemeta_replication::MedianClock::FUTURE_ID_REJECTION),
+            ) => {
                 return;
             }
             (Expectation::BucketState, Ok(Reply::BucketState { attempt, state, is_empty, .. })) => {

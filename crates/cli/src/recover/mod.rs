@@ -46,7 +46,7 @@ pub struct RecoverArguments {
     /// Recover, although acknowledged writes may be lost. Every node of two zones must answer or be destroyed
     #[arg(long, group = "mode")]
     accept_data_loss: bool,
-    /// Also apply the log entries whose commit no survivor has seen. They may be acknowledged writes, or writes that were reported as not_committed
+    /// Also apply the object shards' log entries whose commit no survivor has seen. They may be acknowledged writes, or writes that were reported as not_committed
     #[arg(long, conflicts_with = "announce_node")]
     include_unconfirmed: bool,
     /// A node that will never run again with its disk or its memory. Its ID is retired for good. Repeatable
@@ -238,7 +238,10 @@ async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Re
         }
     }
     for (_, decision) in decisions.iter_mut().filter(|_| arguments.include_unconfirmed) {
-        if let Ok(RecoveryDecision::Recover(plan)) = decision {
+        // An unconfirmed entry of the controller can delete a bucket that has since been reopened and filled.
+        if let Ok(RecoveryDecision::Recover(plan)) = decision
+            && plan.order.shard_id != ShardId::CONTROLLER
+        {
             plan.order.last_index = plan.order.last_entry.1;
         }
     }

@@ -158,7 +158,8 @@ fn recover_with_arguments(cluster: &DevCluster, arguments: &[&str]) {
 }
 
 /// The survivor has the first `step_count` changes of a deletion to the catalog, but neither its fences nor its tombstones.
-fn put_during_recovery_that_loses_fence(step_count: usize) {
+/// Unless `is_confirmed`, it may have missed the commit of the last change.
+fn put_during_recovery_that_loses_fence(step_count: usize, is_confirmed: bool) {
     let mut cluster = start_migrated_cluster();
     let name = cluster.connect_http(0).create_bucket();
     let bucket_id = fetch_layout(&cluster, &name).bucket_id;
@@ -195,6 +196,10 @@ fn put_during_recovery_that_loses_fence(step_count: usize) {
         },
     ];
     steps.into_iter().take(step_count).for_each(|request| _ = execute_operation(&cluster, request.into()));
+    if is_confirmed {
+        // The append of a later entry carries the commit index to the survivor.
+        cluster.connect_http(0).create_bucket();
+    }
     cluster.kill_node(1);
     for index in [1, 2] {
         fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
@@ -209,15 +214,31 @@ fn put_during_recovery_that_loses_fence(step_count: usize) {
     let get = cluster.connect_http(0).get_object(&name, "key").body;
     assert!(["no_such_key", "no_such_bucket"].contains(&get_string(&get["error"]["code"]).as_str()), "{get}");
     // The recovery ends a deletion that the catalog has not decided.
-    if step_count > 1 {
-        let result = runtime.block_on(execute_later(put)).unwrap().map_err(|error| error.code);
+    let is_deleted = get["error"]["code"] == "no_such_bucket";
+    assert!(
+        is_deleted || step_count <= 2 - usize::from(is_confirmed),
+        "the survivor knew the decision: {get}"
+    );
+    let result = runtime.block_on(execute_later(put)).unwrap().map_err(|error| error.code);
+    if is_deleted {
         assert_eq!(result, Err(ErrorCode::NoSuchBucket), "the deletion has found the shard empty");
+    } else if result.is_ok() {
+        cluster.wait_until_replicated();
+        cluster.connect_http(1).get_object(&name, "key").expect_version();
+        let deletion =
+            cluster.connect_http(1).call_operation("delete_bucket", json!({ "bucket": name })).body;
+        assert_eq!(deletion["error"]["code"], "bucket_not_empty", "{deletion}");
     }
 }
 
 #[test]
 fn acknowledge_no_put_after_recovery_during_deletion_in_migrated_cluster() {
-    (1..=4).for_each(put_during_recovery_that_loses_fence);
+    (1..=4).for_each(|step_count| put_during_recovery_that_loses_fence(step_count, true));
+}
+
+#[test]
+fn lose_no_put_after_recovery_that_may_omit_last_step_of_deletion_in_migrated_cluster() {
+    (1..=4).for_each(|step_count| put_during_recovery_that_loses_fence(step_count, false));
 }
 
 fn put_after_recovery_of_fenced_bucket(is_recorded: bool) {
@@ -397,7 +418,8 @@ fn recover_from_survivor_that_missed_replacement_of_both_other_zones() {
     cluster.restart_node(0);
     let [first, second] = nodes.each_ref().map(|(path, _)| path.to_str().unwrap());
     wait_until(|| {
-        let output = run_recover(&cluster, &["--announce-node", first, "--announce-node", second]);
+        let output =
+            cluster.run_cli(&["admin", "recover", "--announce-node", first, "--announce-node", second]);
         assert!(!output.stderr.contains("unexpected argument"), "{output:?}");
         if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
     });

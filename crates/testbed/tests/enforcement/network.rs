@@ -115,7 +115,9 @@ fn send_no_packet_after_kill() {
     socket.connect(address).unwrap();
     socket.set_read_timeout(Some(SILENCE_INTERVAL)).unwrap();
     socket.send(b"tag").unwrap();
-    assert_eq!(socket.recv(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    // The exit of another test's child process can interrupt the call.
+    let mut errors = std::iter::repeat_with(|| socket.recv(&mut [0]).unwrap_err().kind());
+    assert_eq!(errors.find(|&kind| kind != ErrorKind::Interrupted), Some(ErrorKind::WouldBlock));
 
     fixture.testbed.restore_nodes().unwrap();
     assert_eq!(fixture.query_node(0, "get_tags"), "");
