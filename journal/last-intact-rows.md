@@ -41,4 +41,5 @@ On three real processes, a write that `admin recover` had lost was salvaged from
 ## Review
 
 A model read the order of the writes and of a start, and found no way for a node to use an outdated copy. On a real disk without `identity` and `manifest`, `admin salvage` changed no file's contents or modification time, and the node then kept its disk.
-By reading, `admin salvage` falls back to `manifest-copy` at cluster version 6 too, where 0.3.0 may have left it outdated. Its export can then lack rows.
+By reading, `admin salvage` falls back to `manifest-copy` at cluster version 6 too, where 0.3.0 may have left it outdated. Its export can then lack rows,
+so the report now says whenever the copy was used. Refusing the copy below version 7 would lose more rows, and an abandoned directory has no version of its own.

@@ -36,6 +36,7 @@ use zonemeta_storage::{
 };
 
 use crate::keys::Bounds;
+pub use crate::manifest::is_manifest_readable;
 pub use crate::options::EngineOptions;
 pub use crate::pacing::{SharedScheduler, lower_thread_priority};
 use crate::reader::Reader;

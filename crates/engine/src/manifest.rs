@@ -117,6 +117,11 @@ fn read_intact_contents(fs: &dyn FileSystem, path: &Path) -> StorageResult<(Vec<
     Err(error)
 }
 
+/// Returns false if an engine in `directory` would open from its manifest's copy, or not at all.
+pub fn is_manifest_readable(fs: &dyn FileSystem, directory: &Path) -> bool {
+    read_intact_contents(fs, &directory.join(MANIFEST_NAME)).is_ok()
+}
+
 /// Decodes a part that an earlier build did not write.
 fn decode_appendix<T: DeserializeOwned + Default>(bytes: &[u8]) -> StorageResult<(T, &[u8])> {
     Ok(if bytes.is_empty() { (T::default(), bytes) } else { codec::decode_prefix(bytes)? })

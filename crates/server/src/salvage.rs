@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use zonemeta_engine::{EngineOptions, TieredEngine};
+use zonemeta_engine::{EngineOptions, TieredEngine, is_manifest_readable};
 use zonemeta_node::{Disk, Salvage, read_superseded_file};
 use zonemeta_protocol::{CatalogEntry, ClusterId};
 use zonemeta_storage::memory::MemoryFileSystem;
@@ -80,6 +80,13 @@ fn open_disk_directory(
         Err(error) if !matches!(error, StorageError::UnsupportedFormat(_)) => {
             problems.push(format!("the engine is unreadable, so only the log was read: {error}"));
             open_empty_engine()?
+        }
+        // The current cluster version proves nothing about a directory that was abandoned earlier.
+        Ok(salvage) if !is_manifest_readable(&OsFileSystem, &directory.join("engine")) => {
+            problems.push(
+                "the manifest is unreadable, and its copy omits any rows that release 0.3.0 wrote after a rollback".into(),
+            );
+            salvage
         }
         result => result?,
     };

@@ -61,7 +61,8 @@ fn salvage_abandoned_and_damaged_disks_without_changing_them() {
     let path = cluster.get_directory().join("salvage.jsonl");
     run_salvage(&data_directory, &path, &[]).expect_failure(1, "stop the node first");
     (0..3).for_each(|index| cluster.kill_node(index));
-    assert!(salvage_objects(&data_directory, &path, &[]).1 == expected);
+    let (report, objects) = salvage_objects(&data_directory, &path, &[]);
+    assert!(objects == expected && report["problems"] == json!([]), "{report}");
 
     // Without its identity and its peers, the node abandons the disk and keeps the directory.
     let disk = list_paths(&data_directory).into_iter().find(|path| path.join("engine").exists()).unwrap();
@@ -78,7 +79,8 @@ fn salvage_abandoned_and_damaged_disks_without_changing_them() {
         run_command(Command::new("ls").args(["-liR", "--full-time"]).arg(&data_directory)).expect_success()
     };
     let files = list_files();
-    assert!(salvage_objects(&disk, &path, &[]).1 == expected);
+    let (report, objects) = salvage_objects(&disk, &path, &[]);
+    assert!(objects == expected && report["problems"].to_string().contains("after a rollback"), "{report}");
     assert_eq!(list_files(), files);
 
     let target = DevCluster::start(3);
