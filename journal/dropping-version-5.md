@@ -18,7 +18,10 @@ other known issues, existed only at version 5, where nothing new could be sent o
 
 The controller's first leader after the migration has a complete replica from before it, so its directory has the marker. A node that joins with an empty
 disk stores the marker of the member that admits it, before its own identity. By induction, every member has one. If a recovery loses the row of `legacy_counters`, the next leader with a marker stores later counters, which only
-refuses more imports. A directory of 0.2.0 whose version file is corrupt at that very start gets no marker; the next leader with one makes up for it.
+refuses more imports.
+
+A directory whose version file is corrupt at that very start once got no marker, which broke the induction: it could lead first, or admit a wiped voter. It now gets one unless its other files
+prove a later version: `identity-copy`, which only this release writes, or a `catalog` without `start-nonces`, which only 0.3.0 at version 6 leaves. A needless marker only refuses imports.
 
 The first version tested for the version row instead. A review found that a rebuilt voter could lead before that row committed, and store it at `admin upgrade`, so that no later leader
 stored the counters.

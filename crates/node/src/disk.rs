@@ -26,9 +26,9 @@ const FORMAT_VERSION: u32 = 5;
 /// Later versions have only added kinds of records and rows.
 const MIN_FORMAT_VERSION: u32 = 4;
 pub(crate) const IDENTITY_FILE_NAME: &str = "identity";
-const IDENTITY_COPY_NAME: &str = "identity-copy";
+pub(crate) const IDENTITY_COPY_NAME: &str = "identity-copy";
 pub(crate) const MAP_FILE_NAME: &str = "map";
-const CATALOG_FILE_NAME: &str = "catalog";
+pub(crate) const CATALOG_FILE_NAME: &str = "catalog";
 pub(crate) const VERSION_FILE_NAME: &str = "cluster-version";
 /// The map of the first start with abandoned data.
 const ABANDONMENT_MAP_FILE_NAME: &str = "abandonment-map";

@@ -14,8 +14,8 @@ use zonemeta_protocol::{ClusterMap, MIN_WIRE_VERSION};
 use zonemeta_storage::{FileSystem, StorageError, StorageResult};
 
 use crate::disk::{
-    Disk, IDENTITY_FILE_NAME, Identity, MAP_FILE_NAME, VERSION_FILE_NAME, read_file, read_file_with_format,
-    write_file,
+    CATALOG_FILE_NAME, Disk, IDENTITY_COPY_NAME, IDENTITY_FILE_NAME, Identity, MAP_FILE_NAME,
+    VERSION_FILE_NAME, read_file, read_file_with_format, write_file,
 };
 
 pub(crate) const MARKER_NAME: &str = "migrated-from-version-5";
@@ -40,7 +40,14 @@ fn needs_migration(fs: &dyn FileSystem, directory: &Path) -> StorageResult<bool>
     }
     let identity =
         ignore_absence(read_file_with_format::<Identity>(fs, &directory.join(IDENTITY_FILE_NAME)))?;
-    Ok(identity.is_some_and(|(format, _)| format == UNVERSIONED_FORMAT))
+    let Some((format, identity)) = identity else { return Ok(false) };
+    // The version is lost. A needless marker only refuses imports, so only evidence of a later version excludes it.
+    // Release 0.2.0 wrote no catalog, and 0.3.0 wrote its start nonces first.
+    let names = fs.list_directory(directory)?;
+    let has_file = |name: &str| names.iter().any(|other| other == name);
+    let is_past_version_5 =
+        has_file(IDENTITY_COPY_NAME) || (has_file(CATALOG_FILE_NAME) && !has_file(START_NONCES_FILE_NAME));
+    Ok(format == UNVERSIONED_FORMAT || (identity.initial_cluster.is_some() && !is_past_version_5))
 }
 
 /// Returns the map of a directory that [`crate::open_node`] would migrate. It writes nothing. None of its nodes may still
@@ -85,10 +92,11 @@ pub(crate) fn handle_past_downgrade(
 mod tests {
     use std::sync::Arc;
 
-    use zonemeta_protocol::{DiskId, NodeId, codec};
+    use zonemeta_protocol::{ClusterId, DiskId, NodeId, NodeInfo, codec};
     use zonemeta_storage::memory::MemoryFileSystem;
 
     use super::*;
+    use crate::disk::InitialCluster;
 
     fn start_node(fs: &Arc<MemoryFileSystem>, nonce: u64, is_discarded: &mut bool) -> StorageResult<Disk> {
         let mut disk = Disk::open(fs.clone(), "/data".into(), NodeId(1), [nonce; 2])?;
@@ -101,8 +109,20 @@ mod tests {
     }
 
     /// The latest start has nonce 1.
-    fn create_directory(format: u32, version: Option<u32>, nonce: Option<u64>) -> Arc<MemoryFileSystem> {
-        let identity = start_node(&Arc::new(MemoryFileSystem::new(0)), 1, &mut false).unwrap().identity;
+    fn create_directory(
+        format: u32,
+        version: Option<u32>,
+        nonce: Option<u64>,
+        has_catalog: bool,
+    ) -> Arc<MemoryFileSystem> {
+        let mut identity = start_node(&Arc::new(MemoryFileSystem::new(0)), 1, &mut false).unwrap().identity;
+        let nodes = Vec::from_iter((1..=3).map(|id| NodeInfo {
+            id: NodeId(id),
+            zone: format!("zone-{id}"),
+            address: format!("node-{id}:7400"),
+        }));
+        let map = zonemeta_placement::plan_initial_map(ClusterId(1), &nodes, 1).unwrap();
+        identity.initial_cluster = Some(Arc::new(InitialCluster { map, disk_ids: Default::default() }));
         let (fs, directory) = (MemoryFileSystem::new(0), Path::new("/data"));
         fs.create_directory(directory).unwrap();
         let body = codec::encode_stored(&(format, identity));
@@ -112,6 +132,9 @@ mod tests {
         nonce.inspect(|&nonce| {
             write_file(&fs, &directory.join(START_NONCES_FILE_NAME), &vec![nonce]).unwrap()
         });
+        if has_catalog {
+            fs.replace_file(&directory.join(CATALOG_FILE_NAME), &[]).unwrap();
+        }
         Arc::new(fs)
     }
 
@@ -120,6 +143,8 @@ mod tests {
         let cases = [
             ("0.1.0", 4, None, None, true, false),
             ("0.2.0", 5, Some(5), None, true, false),
+            ("0.2.0 without its version file", 5, None, None, true, false),
+            ("0.3.0 at version 5 without its version file", 5, None, Some(1), true, false),
             ("0.3.0 at version 5", 5, Some(5), Some(1), true, false),
             ("0.2.0 after 0.3.0", 5, Some(5), Some(9), true, true),
             ("0.3.0", 5, Some(6), None, false, false),
@@ -127,7 +152,8 @@ mod tests {
         ];
         for (name, format, version, nonce, expects_marker, expects_discard) in cases {
             for operation_count in 0.. {
-                let (fs, mut is_discarded) = (create_directory(format, version, nonce), false);
+                let (fs, mut is_discarded) =
+                    (create_directory(format, version, nonce, name.contains("0.3.0")), false);
                 fs.fail_after(Some(operation_count));
                 let is_complete = start_node(&fs, 2, &mut is_discarded).is_ok();
                 fs.fail_after(None);
