@@ -37,7 +37,7 @@ One message with all updated buckets would pass the request limit at some tens o
 
 ## What the change broke elsewhere
 
-- The export took a changed `versioning` for a recreated bucket, and ended that bucket without an error: 1,000 of 8,002 lines in the new test. The command line of 0.3.0 has that code, and no node can prevent it.
+- The export took a changed `versioning` for a recreated bucket, and ended that bucket without an error: 1,000 of 8,002 lines in the new test. The command line of 0.3.0 has that code, and no node can prevent it. Its check is a `GetBucket`, which every client of 0.3.0 also needs to resolve a name. Refusing that release's listings of an updated bucket leaves an update between a page and its check. It is an upgrade step.
 - Imports ignored the tombstone of an unversioned delete in a versioned bucket, so an old export restored a deleted object without locations.
 - Without the controller, `get_bucket` trusted any cached entry whose ID a shard still served. A proxy of 0.3.0 was seen to answer `versioning: false` there, and still does.
 - I first left a deletion alone that the recovered catalog itself had decided, so that bucket existed again unless a shard had its tombstone. An existing end-to-end test showed it.

@@ -105,6 +105,7 @@ Another model read the change, and ran it on six processes that began with relea
 | Each such restart took an epoch, of 255 | Those 12 shards took 12 | `--shard` takes a list |
 | A controller that kept its leader stayed at version 6, and refused `admin upgrade` for the lost nodes | The same run | It adopts version 7 with the recovered descriptor |
 | A silent node has recovered a parent whose split it missed, and `--shard` then recovers only the child. No fence stopped the parent | Reading, and a test of the planner | A fence also covers every shard that still appears stopped |
+| A fence counted decommissioned nodes as destroyed, and a destroyed arbiter counts toward a revocation. One that still ran could confirm the ended suspension to a restored node, which then lost writes | Reading, and a test of the planner. The simulator switches such nodes off | A fence has two sets. Only the IDs of `--destroyed-node` count as revoked. The inventory keeps them, so a repeated command needs no option |
 | A paused node of 0.3.0 erased a superseded replica before it exited | Its log. It answered no read | None; the manual says to upgrade it first |
 
 Commands that were killed after taking their epoch, and two concurrent ones with copies of the inventory, lost none of the puts that ran beside them.

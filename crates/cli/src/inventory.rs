@@ -57,7 +57,14 @@ pub async fn run_update(session: &Session) -> Result<()> {
         return print_json(&inventory);
     }
     let rows = inventory.nodes.into_iter().map(|node| {
-        [node.id.to_string(), node.zone, node.address, if node.is_retired { "retired" } else { "" }.into()]
+        let state = if node.is_destroyed {
+            "destroyed"
+        } else if node.is_retired {
+            "retired"
+        } else {
+            ""
+        };
+        [node.id.to_string(), node.zone, node.address, state.into()]
     });
     print_line(format_args!(
         "{} describes cluster {}.\n\n{}",

@@ -41,6 +41,9 @@ pub struct InventoryNode {
     /// Decommissioned or declared destroyed. Its ID is never used again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_retired: bool,
+    /// Declared destroyed, and therefore retired. A node that is only decommissioned may still run.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_destroyed: bool,
 }
 
 impl InventoryNode {
@@ -104,7 +107,14 @@ impl Inventory {
                 }
                 Err(index) => self.nodes.insert(
                     index,
-                    InventoryNode { id, zone, address, initial_disk_id: None, is_retired: false },
+                    InventoryNode {
+                        id,
+                        zone,
+                        address,
+                        initial_disk_id: None,
+                        is_retired: false,
+                        is_destroyed: false,
+                    },
                 ),
             }
         }
@@ -116,6 +126,13 @@ impl Inventory {
             let node = self.nodes.iter_mut().find(|node| node.id == id);
             node.with_context(|| format!("the inventory has no node {id}"))?.is_retired = true;
         }
+        Ok(())
+    }
+
+    /// Also retires them.
+    pub fn declare_destroyed_nodes(&mut self, node_ids: &[NodeId]) -> anyhow::Result<()> {
+        self.retire_nodes(node_ids)?;
+        self.nodes.iter_mut().for_each(|node| node.is_destroyed |= node_ids.contains(&node.id));
         Ok(())
     }
 
@@ -138,6 +155,11 @@ impl Inventory {
         ensure!(!self.nodes.is_empty(), "[[nodes]] is empty; expected every node of the cluster");
         for node in &self.nodes {
             node.to_info().validate().map_err(|error| anyhow::anyhow!(error.message))?;
+            ensure!(
+                node.is_retired >= node.is_destroyed,
+                "node {} has is_destroyed; expected is_retired too",
+                node.id
+            );
         }
         for pair in self.nodes.windows(2) {
             ensure!(pair[0].id < pair[1].id, "nodes.id {} occurs twice; expected unique IDs", pair[1].id);
@@ -157,6 +179,7 @@ impl Inventory {
         for node in &self.nodes {
             let is_preserved = next.find_node(node.id).is_some_and(|next| {
                 next.is_retired >= node.is_retired
+                    && next.is_destroyed >= node.is_destroyed
                     && node.initial_disk_id.is_none_or(|id| next.initial_disk_id == Some(id))
             });
             ensure!(is_preserved, "the update drops node {}, its retirement or its initial_disk_id", node.id);
@@ -250,7 +273,7 @@ mod tests {
         let mut inventory = Inventory { epoch: RecoveryEpoch(2), ..Inventory::new(ClusterId(u64::MAX)) };
         inventory.insert_nodes(&[build_node(2, "b"), build_node(1, "a")]).unwrap();
         inventory.nodes[0].initial_disk_id = Some(DiskId(u64::MAX));
-        inventory.retire_nodes(&[NodeId(2)]).unwrap();
+        inventory.declare_destroyed_nodes(&[NodeId(2)]).unwrap();
         inventory.create_file(&path).unwrap();
         assert_eq!(Inventory::load(&path).unwrap(), inventory);
         assert!(inventory.create_file(&path).is_err());
@@ -263,13 +286,14 @@ mod tests {
         let path = create_inventory(directory.path());
         let (expected, mut inventory) =
             (Inventory::load(&path).unwrap(), LockedInventory::open(&path).unwrap());
-        let changes: [fn(&mut Inventory); 6] = [
+        let changes: [fn(&mut Inventory); 7] = [
             |next| next.cluster_id = ClusterId(1),
             |next| next.epoch = RecoveryEpoch(1),
             |next| next.awaits_bootstrap = true,
             |next| next.nodes.truncate(1),
             |next| next.nodes[0].initial_disk_id = None,
             |next| next.nodes[1].is_retired = false,
+            |next| next.nodes[1].is_destroyed = false,
         ];
         for (index, change) in changes.into_iter().enumerate() {
             let result = inventory.update(|next| {

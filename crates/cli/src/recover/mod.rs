@@ -19,6 +19,7 @@ use zonemeta_protocol::{
     ClusterMap, Error, ErrorCode, NodeId, NodeInfo, Operation, Output, Position, RecoveryEpoch, Reply,
     RequestBody, ShardId,
 };
+use zonemeta_provisioning::{Inventory, LockedInventory};
 
 use self::report::{Outcome, ShardReport};
 use crate::output::print_notice;
@@ -67,7 +68,7 @@ struct ClusterPlan {
     recovered_shards: Vec<(ShardId, Position)>,
     nodes: Vec<NodeInfo>,
     /// Its lock excludes a second command until this one ends.
-    inventory_file: zonemeta_provisioning::LockedInventory,
+    inventory_file: LockedInventory,
 }
 
 pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> Result<()> {
@@ -143,10 +144,7 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
 }
 
 /// At cluster version 6, the controller exceeds the fence's epoch if it has a floor that the nodes' catalogs lacked.
-async fn record_controller_epoch(
-    session: &Session,
-    inventory: &mut zonemeta_provisioning::LockedInventory,
-) -> Result<()> {
+async fn record_controller_epoch(session: &Session, inventory: &mut LockedInventory) -> Result<()> {
     let epoch = crate::epochs::fetch_epoch(&session.client).await?.unwrap_or_default();
     inventory.update(|next| {
         next.epoch = next.epoch.max(epoch);
@@ -199,12 +197,8 @@ async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Re
     let mut inventory_file = session.lock_inventory().await?;
     let destroyed_ids = Vec::from_iter(arguments.destroyed_node.iter().copied().map(NodeId));
     let mut updated = inventory_file.clone();
-    updated.retire_nodes(&destroyed_ids).context("invalid --destroyed-node")?;
-    let inventory = RecoveryInventory {
-        epoch: updated.epoch,
-        nodes: updated.nodes.iter().map(|node| node.to_info()).collect(),
-        retired_ids: updated.nodes.iter().filter(|node| node.is_retired).map(|node| node.id).collect(),
-    };
+    updated.declare_destroyed_nodes(&destroyed_ids).context("invalid --destroyed-node")?;
+    let inventory = summarize_inventory(&updated);
     let node_ids = connect_nodes(session, inventory_file.list_active_nodes()).await?;
     let call_node = async |node_id, body| call_node(session, node_id, body).await;
     let mut planner =
@@ -231,7 +225,7 @@ async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Re
         if !arguments.dry_run {
             inventory_file.update(|next| {
                 next.epoch = fence.epoch;
-                next.retire_nodes(&destroyed_ids)
+                next.declare_destroyed_nodes(&destroyed_ids)
             })?;
             let result = planner.store_fence(&fence, decisions, &shard_ids).await.map_err(anyhow::Error::msg);
             decisions = result.context("shards may stay stopped until this command is repeated")?;
@@ -247,6 +241,16 @@ async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Re
     }
     let recovered_shards = if shard_ids.is_empty() { planner.list_recovered_shards() } else { Vec::new() };
     Ok(ClusterPlan { decisions, recovered_shards, nodes: planner.get_map().nodes.clone(), inventory_file })
+}
+
+fn summarize_inventory(inventory: &Inventory) -> RecoveryInventory {
+    let nodes = inventory.nodes.iter();
+    RecoveryInventory {
+        epoch: inventory.epoch,
+        nodes: nodes.clone().map(|node| node.to_info()).collect(),
+        retired_ids: nodes.clone().filter(|node| node.is_retired).map(|node| node.id).collect(),
+        destroyed_ids: nodes.filter(|node| node.is_destroyed).map(|node| node.id).collect(),
+    }
 }
 
 /// Returns those of `inventory_nodes` that the client can call. Through a proxy, those are the nodes that the proxy knows.
@@ -296,4 +300,29 @@ async fn wait_for_service(session: &Session, survivor: NodeId, shard_id: ShardId
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_only_the_declared_nodes_of_an_earlier_command_as_destroyed() {
+        let nodes = [1, 2, 3].map(|id| NodeInfo {
+            id: NodeId(id),
+            zone: "a".into(),
+            address: format!("db{id}.test:7400"),
+        });
+        let mut inventory = Inventory::generate(&nodes).unwrap();
+        inventory.retire_nodes(&[NodeId(2)]).unwrap();
+        inventory.declare_destroyed_nodes(&[NodeId(3)]).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("inventory.toml");
+        inventory.create_file(&path).unwrap();
+        let summary = summarize_inventory(&Inventory::load(&path).unwrap());
+        assert_eq!(
+            (summary.retired_ids, summary.destroyed_ids),
+            ([2, 3].map(NodeId).into(), [NodeId(3)].into())
+        );
+    }
 }

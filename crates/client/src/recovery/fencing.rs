@@ -16,6 +16,8 @@ pub struct RecoveryInventory {
     pub nodes: Vec<NodeInfo>,
     /// The nodes that are decommissioned or declared destroyed.
     pub retired_ids: BTreeSet<NodeId>,
+    /// Those of `retired_ids` that this command or an earlier one has declared destroyed.
+    pub destroyed_ids: BTreeSet<NodeId>,
 }
 
 fn has_empty_restart(decisions: &[ShardDecision]) -> bool {
@@ -30,7 +32,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         let is_silent = |id| {
             !self.node_ids.contains(&id)
                 && !inventory.retired_ids.contains(&id)
-                && !self.fences.is_destroyed(id)
+                && !self.fences.is_retired(id)
         };
         let nodes = inventory.nodes.iter().chain(&self.map.nodes).filter(|node| is_silent(node.id));
         nodes.map(|node| (node.zone.as_str(), node.id)).collect()
@@ -93,8 +95,10 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         let used_epoch = RecoveryEpoch::find_latest_recovery(&self.map).unwrap_or_default();
         let epoch =
             inventory.epoch.max(self.epoch).max(used_epoch).compute_next().map_err(|error| error.message)?;
-        let destroyed_nodes = inventory.retired_ids.clone();
-        let mut fence = RecoveryFence { epoch, command_id, destroyed_nodes, ..RecoveryFence::default() };
+        let (destroyed_nodes, retired_nodes) =
+            (inventory.destroyed_ids.clone(), inventory.retired_ids.clone());
+        let mut fence =
+            RecoveryFence { epoch, command_id, destroyed_nodes, retired_nodes, ..RecoveryFence::default() };
         // A silent node may have recovered a shard that appears stopped, with a range that includes one of `shard_ids`.
         self.map
             .iter_groups()

@@ -617,7 +617,12 @@ mod tests {
         });
         let build_fence = |node_ids: &[u16], retired_ids: &[u16]| {
             let retired_ids = retired_ids.iter().copied().map(NodeId).collect();
-            let inventory = RecoveryInventory { epoch: RecoveryEpoch(6), nodes: nodes.to_vec(), retired_ids };
+            let inventory = RecoveryInventory {
+                epoch: RecoveryEpoch(6),
+                nodes: nodes.to_vec(),
+                destroyed_ids: [NodeId(4)].into(),
+                retired_ids,
+            };
             let planner =
                 RecoveryPlanner::inspect_cluster(&call_node, node_ids.iter().copied().map(NodeId).collect());
             let planner = planner.now_or_never().unwrap().unwrap();
@@ -627,6 +632,12 @@ mod tests {
         let error = build_fence(&[1, 2, 3], &[]).expect_err("the plan overrides the quorum on nodes 4 and 5");
         assert!(error.starts_with(r#"nodes 4 of zone "2" and 5 of zone "3" do not answer"#), "{error}");
         assert!(build_fence(&[1, 2, 3], &[3, 4]).unwrap_err().contains("3, which answers"));
+        // Node 5 is only decommissioned, so it may still confirm a suspension.
+        let fence = build_fence(&[1, 2, 3], &[4, 5]).unwrap().unwrap();
+        assert_eq!(
+            (fence.destroyed_nodes, fence.retired_nodes),
+            ([NodeId(4)].into(), [4, 5].map(NodeId).into())
+        );
         let fence = build_fence(&[1, 2, 3], &[4]).unwrap().unwrap();
         assert_eq!((fence.epoch, &fence.destroyed_nodes), (RecoveryEpoch(7), &[NodeId(4)].into()));
         assert_eq!((fence.has_controller, fence.ranges), (false, vec![build_descriptor(1, 1, None).range]));

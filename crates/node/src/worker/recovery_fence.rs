@@ -112,8 +112,8 @@ impl Worker {
     pub(super) fn store_recovery_fence(&mut self, fence: RecoveryFence) -> Result<Reply, Rejection> {
         fence.validate().map_err(|error| Rejection::InvalidArgument(error.message))?;
         let (epoch, command_id, node_id) = (fence.epoch, fence.command_id, self.context.node_id);
-        if fence.destroyed_nodes.contains(&node_id) {
-            let message = format!("destroyed_nodes has node {node_id}, which is running");
+        if fence.retired_nodes.contains(&node_id) {
+            let message = format!("retired_nodes has node {node_id}, which is running");
             return Err(Rejection::InvalidArgument(message));
         }
         let known = &self.context.recovery.fences;
@@ -188,7 +188,7 @@ impl Worker {
         }
         self.node.lock_fences().synced_count = self.recovery.logged_count;
         let node_id = self.context.node_id;
-        if !self.context.recovery.fences.is_destroyed(node_id) {
+        if !self.context.recovery.fences.is_retired(node_id) {
             return Ok(());
         }
         let message = format!(
@@ -203,7 +203,7 @@ impl Worker {
     pub(super) fn admit_fence_digest(&mut self, from: NodeId, fence_digest: u64) -> bool {
         let fences = &self.context.recovery.fences;
         if fence_digest == fences.compute_digest() {
-            return !fences.is_destroyed(from) && !fences.is_destroyed(self.context.node_id);
+            return !fences.is_retired(from) && !fences.is_retired(self.context.node_id);
         }
         self.send_command_ids(from);
         false

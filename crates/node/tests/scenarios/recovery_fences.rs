@@ -23,8 +23,12 @@ fn run_recovery(
 ) -> Result<(), String> {
     cluster.run_for(3 * SECOND);
     let retired_ids = destroyed_ids.iter().copied().collect();
-    let inventory =
-        RecoveryInventory { nodes: cluster.get_map().nodes.clone(), retired_ids, ..Default::default() };
+    let inventory = RecoveryInventory {
+        nodes: cluster.get_map().nodes.clone(),
+        retired_ids,
+        destroyed_ids: destroyed_ids.iter().copied().collect(),
+        ..Default::default()
+    };
     let node_ids = cluster.list_node_ids().into_iter().filter(|id| !silent_ids.contains(id)).collect();
     let (command_id, cluster) = (cluster.time.as_millis() as u64, RefCell::new(cluster));
     let call_node = async |node_id, body| {

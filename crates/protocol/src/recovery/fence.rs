@@ -21,6 +21,8 @@ pub struct RecoveryFence {
     pub ranges: Vec<PositionRange>,
     /// The nodes that the operator has declared destroyed. No process runs with these IDs again.
     pub destroyed_nodes: BTreeSet<NodeId>,
+    /// Those nodes and the decommissioned ones. The latter have no replicas, but may still run and answer as arbiters.
+    pub retired_nodes: BTreeSet<NodeId>,
 }
 
 impl RecoveryFence {
@@ -107,8 +109,8 @@ impl RecoveryFences {
     }
 
     #[inline]
-    pub fn is_destroyed(&self, node_id: NodeId) -> bool {
-        self.0.iter().any(|fence| fence.destroyed_nodes.contains(&node_id))
+    pub fn is_retired(&self, node_id: NodeId) -> bool {
+        self.0.iter().any(|fence| fence.retired_nodes.contains(&node_id))
     }
 
     pub fn iter_destroyed_nodes(&self) -> impl Iterator<Item = NodeId> {

@@ -33,9 +33,12 @@ impl World {
             nodes: nodes.collect(),
             epoch: self.invariants.epochs.inventory_epoch,
             retired_ids: retired_nodes.map(get_node_id).collect(),
+            ..RecoveryInventory::default()
         };
         let (deadline, client) = (self.get_time() + PROCEDURE_TIMEOUT, self.add_client(self.machines.len()));
         loop {
+            // The operator switches every retired node off, and declares that.
+            inventory.destroyed_ids.clone_from(&inventory.retired_ids);
             let decisions = self.plan_recoveries(client, absences, &mut inventory)?;
             if decisions.as_ref().is_err_and(|error| error.contains("--destroyed-node")) {
                 self.activity.add_count("recoveries_refused_for_silence", 1);
