@@ -55,7 +55,7 @@ An export cannot bound its source's future, so the import chooses the floor.
 | Seven further epochs, and a notice | The first choice. One import from a third cluster takes eight, and a script reads no notice |
 | **Refuse, unless the operator states that seven are enough** | 29 successive restores, then a refusal. With `--source-inventory`, 239 |
 
-The export records where it found the inventory, and the import reads that file too if it is still there. It can only raise the floor, since the file may be an old copy.
+The export records where it found the inventory, and the import reads that file too if it is still there. It can only raise the floor, since the file may be an old copy. For that reason it does not replace the two options either: at first it did, and a stale file let an import repeat versions without the operator having stated anything.
 
 The target needs its epoch recorded as well. Requiring its inventory would break `import --endpoint`. Any node can be the only survivor, so without an inventory every node must store the epoch first.
 

@@ -20,7 +20,6 @@ const ASSUMED_EPOCH_COUNT: u8 = 7;
 #[derive(clap::Args)]
 pub struct SourceArguments {
     /// The latest inventory.toml of the exported cluster. New versions then exceed all that it has assigned
-    /// [default: where the export found it]
     #[arg(long, value_name = "FILE")]
     source_inventory: Option<PathBuf>,
     /// State that the exported cluster has taken at most seven recovery epochs since the export
@@ -134,7 +133,7 @@ impl ImportFloors {
         let named_epoch = self.source_inventory.as_ref().map(|inventory| inventory.epoch);
         let Some(Header { source, .. }) = &self.header else { return Ok(named_epoch) };
         let export_epoch = RecoveryEpoch::from_version(file_floor.saturating_sub(1));
-        let mut known_epoch = named_epoch;
+        let mut recorded_epoch = None;
         if let Some(source) = source {
             if let Some(epoch) = named_epoch {
                 ensure!(
@@ -146,17 +145,21 @@ impl ImportFloors {
             if named_epoch.is_some() || source.cluster_id == self.session.fetch_cluster_id().await? {
                 return Ok(named_epoch);
             }
-            known_epoch = source.inventory.as_ref().and_then(|path| source.find_epoch(Path::new(path)));
+            // That file may be an old copy by now, so it can only raise the floor.
+            recorded_epoch = source.inventory.as_ref().and_then(|path| source.find_epoch(Path::new(path)));
         }
         let assumed_epoch = RecoveryEpoch(export_epoch.0.saturating_add(ASSUMED_EPOCH_COUNT));
-        if known_epoch.is_none() && !self.is_assumption_accepted {
+        if named_epoch.is_none() && !self.is_assumption_accepted {
+            let path = source.as_ref().and_then(|source| source.inventory.as_ref());
+            let hint = path.map(|path| format!(" (the export used {path:?})")).unwrap_or_default();
             let message = format!(
-                "--source-inventory is required, so that new versions exceed those of the exported cluster. If that file \
-                 is lost, and that cluster has not passed recovery epoch {assumed_epoch}, pass --without-source-inventory"
+                "--source-inventory is required, so that new versions exceed those of the exported cluster; expected its \
+                 latest inventory{hint}. If that file is lost, and that cluster has not passed recovery epoch \
+                 {assumed_epoch}, pass --without-source-inventory"
             );
             return Err(Error::invalid_argument(message).into());
         }
-        Ok(known_epoch.max(Some(assumed_epoch)))
+        Ok(named_epoch.max(recorded_epoch).max(Some(assumed_epoch)))
     }
 
     async fn accept_floor(&mut self, parameter: &str, floor: u64) -> Result<()> {

@@ -23,6 +23,10 @@ pub fn import_text(cluster: &DevCluster, text: impl AsRef<[u8]>, options: &str) 
     run_line(cluster, format!("import {} {options}", file.path().display()).trim_end())
 }
 
+pub fn format_source_option(source: &DevCluster) -> String {
+    format!("--source-inventory {}/inventory.toml", source.get_directory().display())
+}
+
 fn format_object(bucket: &str, key: &str, version: u64) -> String {
     let object = json!({
         "bucket": bucket, "key": key, "version": version, "modified_at": "2020-02-03T04:05:06.789Z", "size": version,
@@ -74,9 +78,11 @@ fn restore_every_version_and_keep_versions_increasing() {
         assert!(resumed.0 == expected.0 && resumed.1 != expected.1, "length={length}");
     }
 
-    import_text(&target, &exported[..line_ends[999]], "").expect_failure(1, "the export is incomplete");
-    assert_eq!(import_text(&target, &exported, "--start-line 1001").expect_json()["imported_count"], 2003);
-    assert_eq!(import_text(&target, &exported, "").expect_json()["skipped_count"], 3001);
+    let option = format_source_option(&source);
+    import_text(&target, &exported[..line_ends[999]], &option).expect_failure(1, "the export is incomplete");
+    let output = import_text(&target, &exported, &format!("{option} --start-line 1001"));
+    assert_eq!(output.expect_json()["imported_count"], 2003);
+    assert_eq!(import_text(&target, &exported, &option).expect_json()["skipped_count"], 3001);
     let restored = run_line(&target, "export -").expect_success();
     assert!(list_object_lines(&restored) == list_object_lines(&exported));
     assert!(restored.contains(r#""name":"unused""#));
@@ -114,7 +120,10 @@ fn restore_a_bucket_with_the_highest_version_floor() {
     };
     put_key(&cluster, "exported");
     let exported = run_line(&cluster, &format!("export - --bucket {source}")).expect_success();
-    assert_eq!(import_text(&target_cluster, exported, "").expect_json()["imported_count"], 1);
+    assert_eq!(
+        import_text(&target_cluster, exported, "--without-source-inventory").expect_json()["imported_count"],
+        1
+    );
     assert!(put_key(&target_cluster, "later") > put_key(&cluster, "later"));
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::backup::{import_text, run_line};
+use crate::backup::{format_source_option, import_text, run_line};
 use crate::cluster::DevCluster;
 use crate::compatibility::start_migrated_cluster;
 use crate::process::{PROGRAM, wait_until};
@@ -96,15 +96,19 @@ fn restore_above_the_versions_that_the_source_assigned_after_the_export() {
         &moved_export,
         "--without-source-inventory",
     );
-    check_restore(recreate_with_floor(&source, HIGH_FLOOR), &export, "");
+    let [inventory_path, stale_path] =
+        ["inventory.toml", "stale.toml"].map(|name| source.get_directory().join(name));
+    fs::copy(inventory_path, stale_path).unwrap();
+    let source_version = recreate_with_floor(&source, HIGH_FLOOR);
+    import_text(&target, export.replace("inventory.toml", "stale.toml"), "").expect_failure(2, "stale.toml");
+    check_restore(source_version, &export, "--without-source-inventory");
 
-    let [source_option, target_option] = [&source, &target]
-        .map(|cluster| format!("--source-inventory {}/inventory.toml", cluster.get_directory().display()));
+    let [source_option, target_option] = [&source, &target].map(format_source_option);
     import_text(&target, &export, &target_option).expect_failure(1, "which the file was exported from");
     check_restore(recreate_with_floor(&source, 2 * HIGH_FLOOR), &moved_export, &source_option);
 
     run_line(&source, &format!("admin advance-epoch --version-floor {}", 239_u64 << 45)).expect_success();
-    import_text(&target, &export, "").expect_failure(2, "version_floor");
+    import_text(&target, &export, &source_option).expect_failure(2, "version_floor");
 }
 
 #[test]
