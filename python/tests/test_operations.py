@@ -31,6 +31,8 @@ def bucket(client):
 
 def test_buckets(client, bucket):
     assert client.get_bucket(bucket) in client.list_buckets()
+    pages = list(client.paginate_buckets(max_buckets=1))
+    assert [entry for page in pages for entry in page.buckets] == client.list_buckets()
     assert len(client.get_status().nodes) == 3
     client.delete_bucket(bucket)
     with pytest.raises(zonemeta.NoSuchBucket):

@@ -17,6 +17,7 @@ use crate::options::{CoreSettings, Options, RetryPolicy};
 use crate::prefetch::{PrefetchingMap, prefetch_value};
 use crate::routing::call::{CallResult, Failure, Owner};
 use crate::routing::router::Router;
+use crate::shared_reads::{SharedRead, SharedReads};
 use crate::tasks::context::{Context, Progress, Wait};
 use crate::tasks::event::Event;
 use crate::tasks::replies::expect_entry;
@@ -29,6 +30,7 @@ struct RunningOperation {
     size_bytes: usize,
     /// Set if `size_bytes` counts toward one of the [`BucketShares`].
     share_index: Option<u8>,
+    shared_read: Option<SharedRead>,
 }
 
 /// The client's routing, retry and listing logic, without I/O, clocks or unseeded randomness.
@@ -41,6 +43,7 @@ pub struct ClientCore {
     operations: PrefetchingMap<OperationKey, RunningOperation>,
     /// The operations that were submitted before the map was known.
     map_waiters: Vec<OperationKey>,
+    shared_reads: SharedReads,
     outstanding_bytes: usize,
     max_outstanding_bytes: usize,
     bucket_shares: Option<BucketShares>,
@@ -54,6 +57,7 @@ impl ClientCore {
             buckets: Buckets::default(),
             operations: PrefetchingMap::default(),
             map_waiters: Vec::new(),
+            shared_reads: SharedReads::default(),
             outstanding_bytes: 0,
             max_outstanding_bytes: settings.max_outstanding_bytes,
             bucket_shares: settings.has_bucket_shares.then(BucketShares::new),
@@ -78,14 +82,19 @@ impl ClientCore {
         let validation = validate_operation(&operation, &options);
         let size_bytes = estimate_size_bytes(&operation);
         let (share_index, has_room) = self.charge_operation(&operation, size_bytes);
+        let shared_read = SharedRead::from_operation(&operation).filter(|_| self.get_map().is_some());
         let mut task = Task::new(operation, &mut self.router);
         if is_forwarded && let Task::Object(task) = &mut task {
             task.keep_record_packed();
         }
         let progress = Progress::new(options, now.monotonic);
-        let key = self.operations.insert(RunningOperation { task, progress, size_bytes, share_index });
+        let key =
+            self.operations.insert(RunningOperation { task, progress, size_bytes, share_index, shared_read });
         match validation.and_then(|()| self.admit_operation(key, has_room)) {
             Err(error) => self.finish_operation(key, Err(error)),
+            Ok(()) if shared_read.is_some_and(|read| !self.shared_reads.start_or_wait(read, key)) => {
+                self.operations[key].progress.start_wait(&mut self.router, key, Wait::SharedRead)
+            }
             Ok(()) if self.get_map().is_some() => self.deliver_event(key, Event::Start),
             Ok(()) => {
                 self.operations[key].progress.start_wait(&mut self.router, key, Wait::Map);
@@ -226,7 +235,7 @@ impl ClientCore {
     }
 
     fn finish_operation(&mut self, key: OperationKey, result: Result<Output, Error>) {
-        let Some(RunningOperation { mut progress, size_bytes, share_index, .. }) =
+        let Some(RunningOperation { mut progress, size_bytes, share_index, shared_read, .. }) =
             self.operations.remove(key)
         else {
             return;
@@ -237,8 +246,17 @@ impl ClientCore {
         }
         progress.end_wait(&mut self.router);
         progress.cancel_calls(&mut self.router);
+        if let Some(read) = shared_read {
+            self.finish_shared_read(read, key, &result);
+        }
         let (operation, attempts) = (OperationId(key.data().as_ffi()), progress.attempts);
         self.router.core_context.effects.push_back(Effect::Finished { operation, result, attempts });
+    }
+
+    fn finish_shared_read(&mut self, read: SharedRead, key: OperationKey, result: &Result<Output, Error>) {
+        let (served_keys, next_key) = self.shared_reads.remove_operation(read, key, result.is_ok());
+        served_keys.into_iter().for_each(|served_key| self.finish_operation(served_key, result.clone()));
+        next_key.into_iter().for_each(|next_key| self.deliver_event(next_key, Event::Start));
     }
 
     /// No task waits for the map or the catalog while a write of its own can still commit, so such a
@@ -248,6 +266,7 @@ impl ClientCore {
         let message = match progress.wait {
             Wait::Delay(_) => return self.deliver_event(key, Event::DelayElapsed),
             Wait::Map => format!("timed out fetching the cluster map: {}", self.router.describe_seeds()),
+            Wait::SharedRead => "timed out reading the status for all callers of this client".to_owned(),
             Wait::Catalog => "timed out reading the bucket catalog".to_owned(),
         };
         // Under congestion, the shared call was most likely waiting for the window.
@@ -296,7 +315,7 @@ impl ClientCore {
 
     fn handle_lookup_result(&mut self, key: LookupKey, result: CallResult) {
         let mut lookup = self.buckets.remove_lookup(&key);
-        let source = key.source;
+        let (source, is_new_bucket) = (key.source, self.buckets.find_entry(&key.name).is_none());
         let entry = parse_lookup_reply(source, result.reply).map(Arc::new);
         if entry.as_ref().is_err_and(|error| error.code == ErrorCode::RetryLater) {
             lookup.later_waiters.append(&mut lookup.waiters);
@@ -314,17 +333,16 @@ impl ClientCore {
                 Err(error) => self.finish_operation(waiter, Err(error.clone())),
             }
         }
-        if source == Source::Node && entry.is_ok_and(|entry| entry.current.is_some()) {
+        if (source == Source::Node || is_new_bucket) && entry.is_ok_and(|entry| entry.current.is_some()) {
             self.buckets.record_miss(&mut self.router);
         }
     }
 }
 
-/// Any failure of a node's cache counts as a miss.
 fn parse_lookup_reply(source: Source, reply: Result<Reply, Failure>) -> Result<CatalogEntry, Error> {
     match (source, reply) {
         (Source::Node, Ok(Reply::CachedBucket(Some(entry)))) => Ok(*entry),
-        (Source::Node, _) => Ok(CatalogEntry::default()),
+        (Source::Node, reply) => reply.map(|_| CatalogEntry::default()).map_err(Failure::into_error),
         (Source::Controller, reply) => expect_entry(reply),
     }
 }

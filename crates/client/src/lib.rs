@@ -30,6 +30,7 @@ mod ready_queue;
 pub mod recovery;
 mod request_pacing;
 mod routing;
+mod shared_reads;
 mod socket;
 mod tasks;
 mod timer_wheel;

@@ -17,6 +17,7 @@ fn main() -> Result<(), String> {
         let (writes, lookups) = (second.writes, second.lookups);
         println!(
             "[{:4} s] second {:2}: {:6} succeeded, {:6} retry_later, {:6} timed_out; {:.2} requests/op, \
+             {} at the busiest node, {} at the controller, \
              {:.2} packets/op, {} dials, {} transfers; packet delay median {:.0?}, max {:.0?}",
             start.elapsed().as_secs(),
             second.second,
@@ -24,6 +25,8 @@ fn main() -> Result<(), String> {
             writes.retry_later + lookups.retry_later,
             writes.timed_out + lookups.timed_out,
             second.request_count as f64 / offered_rate,
+            second.node_request_counts.iter().max().unwrap_or(&0),
+            second.controller_request_count,
             second.packet_count as f64 / offered_rate,
             second.dial_count,
             second.transfer_count,
@@ -35,5 +38,6 @@ fn main() -> Result<(), String> {
         "writable after {:.2?}; busiest survivor leads {:.3}, works {:.3} and handles messages {:.3} times the mean",
         report.writable_after, report.balance.leader_ratio, report.balance.work_ratio, report.message_ratio
     );
+    println!("the top 5% of survivors take {:.1}% of the orphaned shards", 100.0 * report.takeover_share);
     Ok(())
 }

@@ -44,6 +44,7 @@ pub enum Caller {
     /// The result is counted in `Clients::traffic_results`.
     Traffic {
         is_write: bool,
+        is_bucket_missing: bool,
     },
 }
 
@@ -217,10 +218,11 @@ impl World {
                     Caller::Operator => self.operator.handle_result(result),
                     Caller::Reconfiguration => {}
                     Caller::Probe => self.clients.probe_results.push((self.queue.get_time(), result)),
-                    Caller::Traffic { is_write } => {
+                    Caller::Traffic { is_write, is_bucket_missing } => {
                         let counts = &mut self.clients.traffic_results[usize::from(is_write)];
                         match result.map_err(|error| error.code) {
                             Ok(_) | Err(ErrorCode::NoSuchKey) => counts.succeeded += 1,
+                            Err(ErrorCode::NoSuchBucket) if is_bucket_missing => counts.succeeded += 1,
                             Err(ErrorCode::RetryLater) if !attempts.is_last_timed_out => {
                                 counts.retry_later += 1
                             }

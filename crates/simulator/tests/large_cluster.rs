@@ -123,6 +123,28 @@ fn serve_many_clients_through_a_zone_cut_with_a_slow_machine() {
     }
 }
 
+/// All clients start at once, and half of their lookups need the catalog. The operation rate is constant.
+#[test]
+fn concentrate_no_requests_on_one_node_as_the_client_count_grows() {
+    let [few, many] = [100, 1000].map(|client_count| {
+        let report = run_with_flags(&format!(
+            "--nodes 48 --clients {client_count} --cold-clients --catalog-percent 50 --shard-rate 4 \
+             --packet-rate 1000000 --message-us 0 --before-s 1 --cut-s 3 --after-s 0"
+        ));
+        assert_eq!(compute_success_ratio(&report.seconds[..1]), 1.0);
+        for second in &report.seconds {
+            let mut counts = second.node_request_counts.clone();
+            counts.sort_unstable();
+            // A third of the nodes are cut off.
+            let [typical_count, max_count] =
+                [counts.len() * 2 / 3, counts.len() - 1].map(|index| counts[index]);
+            assert!(max_count <= 2 * typical_count, "client_count={client_count}: {second:?}");
+        }
+        report.seconds.iter().map(|second| second.controller_request_count).sum::<u64>()
+    });
+    assert!(many <= few + few / 4, "the controller's request count grew from {few} to {many}");
+}
+
 /// A machine that has just dropped to half speed cannot carry its share during the cut, and it is one of 12 survivors.
 #[test]
 fn confine_failures_to_the_shards_of_a_slow_machine() {

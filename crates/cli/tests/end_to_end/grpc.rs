@@ -76,6 +76,12 @@ async fn serve_objects_versions_and_garbage() {
     let summary = call_method!(client.get_bucket(GetBucketRequest { bucket: bucket })).unwrap();
     assert_eq!((summary.stripe_count, summary.versioning), (2, true));
     assert!(call_method!(client.list_buckets(ListBucketsRequest {})).unwrap().buckets.contains(&summary));
+    let request = client.list_buckets(ListBucketsRequest {
+        max_buckets: Some(1),
+        continuation_token: Some("grpc-object".into()),
+        ..Default::default()
+    });
+    assert_eq!(request.await.unwrap().into_inner().buckets, [summary]);
 
     let metadata = [("type".to_owned(), "jpeg".to_owned())];
     let written = call_method!(client.put_object(PutObjectRequest {

@@ -290,3 +290,29 @@ fn serve_and_stop_while_standard_error_is_blocked() {
     proxy.wait_for_health(200);
     assert!(proxy.process.stop_with_signal(Signal::TERM).success());
 }
+
+#[test]
+fn list_buckets_in_pages() {
+    let cluster = DevCluster::start(3);
+    let proxy = Proxy::start(&cluster);
+    let run_json = |arguments: &str| {
+        let mut command = build_command(PROGRAM);
+        run_command(
+            command.args(["--json", "--endpoint", &proxy.address, "bucket"]).args(arguments.split(' ')),
+        )
+        .expect_json()
+    };
+    ["aaa", "bbb", "ccc"].into_iter().for_each(|name| _ = run_json(&format!("create {name}")));
+    let buckets = run_json("list")["buckets"].as_array().unwrap().clone();
+    let first_page = run_json("list --max-buckets 2");
+    assert_eq!(first_page["buckets"], json!(buckets[..2]));
+    let client = cluster.connect_http(0);
+    let request = json!({ "continuation_token": first_page["next_continuation_token"] });
+    assert_eq!(
+        client.call_operation("list_buckets", request).expect_success(),
+        json!({ "buckets": [buckets[2]] })
+    );
+    for request in [json!({ "max_buckets": 0 }), json!({ "continuation_token": "?" })] {
+        client.call_operation("list_buckets", request).expect_error(400, "invalid_argument");
+    }
+}

@@ -91,6 +91,7 @@ impl Router {
             Reply::Map(page) => page,
             Reply::Proxy if self.routes.map.is_none() => {
                 (self.routes.map, self.peers.are_proxies) = (Some(Arc::default()), true);
+                self.routes.restore_seed_order();
                 return Ok(());
             }
             _ => return Err(build_protocol_error("Map")),

@@ -50,10 +50,11 @@ pub(crate) struct Router {
 impl Router {
     pub fn new(settings: &CoreSettings, seed: u64) -> Router {
         let mut peers = Peers::new(settings);
+        let mut core_context = CoreContext::new(seed, settings.has_retry_budget);
         Router {
-            core_context: CoreContext::new(seed, settings.has_retry_budget),
+            routes: Routes::new(&mut core_context, &mut peers, &settings.endpoints),
+            core_context,
             finished_calls: VecDeque::new(),
-            routes: Routes::new(&mut peers, &settings.endpoints),
             slot_index: SlotIndex::default(),
             map_fetch: MapFetch::default(),
             peers,

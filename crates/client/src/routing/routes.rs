@@ -16,6 +16,8 @@ const MIN_BATCH_LENGTH: usize = 16;
 /// Each node that is drawn costs a connection, so draws are from a window of the registry that advances slowly.
 const DRAW_WINDOW_LENGTH: usize = 8;
 const DRAWS_PER_WINDOW: usize = 16;
+/// More endpoints than this are tried in random order. Fewer are usually an order of preference among the zones.
+const MAX_ORDERED_SEED_COUNT: usize = 6;
 
 /// The peers that can answer a request.
 pub(super) struct Route {
@@ -75,10 +77,21 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub fn new(peers: &mut Peers, endpoints: &[String]) -> Routes {
+    pub fn new(core_context: &mut CoreContext, peers: &mut Peers, endpoints: &[String]) -> Routes {
         let seeds: Vec<_> = endpoints.iter().map(|address| peers.add_peer(address.clone(), None)).collect();
-        let routes = Route::new(seeds.clone()).map(|route| (RouteKey::AnyNode, route)).into_iter().collect();
+        let mut members = seeds.clone();
+        if members.len() > MAX_ORDERED_SEED_COUNT {
+            members.shuffle(&mut core_context.random);
+        }
+        let routes = Route::new(members).map(|route| (RouteKey::AnyNode, route)).into_iter().collect();
         Routes { map: None, stale_positions: Vec::new(), routes, seeds, draw_number: None }
+    }
+
+    /// Call when an endpoint has answered as a proxy. Proxies are always listed in order of preference.
+    pub fn restore_seed_order(&mut self) {
+        if self.seeds.len() > MAX_ORDERED_SEED_COUNT {
+            self.routes.extend(Route::new(self.seeds.clone()).map(|route| (RouteKey::AnyNode, route)));
+        }
     }
 
     pub fn find_route(&mut self, key: RouteKey) -> Option<&mut Route> {

@@ -19,6 +19,7 @@ use crate::timer_wheel::TimerKey;
 pub(crate) enum Wait {
     Map,
     Catalog,
+    SharedRead,
     Delay(Duration),
 }
 
@@ -54,7 +55,7 @@ impl Progress {
         let now = router.get_time();
         let deadline = self.deadline.min(match wait {
             Wait::Delay(duration) => now + duration,
-            Wait::Map | Wait::Catalog => {
+            Wait::Map | Wait::Catalog | Wait::SharedRead => {
                 *self.waiting_since.get_or_insert(now) + self.options.get_request_timeout()
             }
         });

@@ -29,7 +29,7 @@ fn confirm_missing_bucket_with_controller_read_that_started_after_operation() {
     let entry = CatalogEntry { name: "videos".into(), ..build_entry(&[], Some(5)) };
     harness.answer_next(first_read.node, Ok(build_entry_reply(entry)));
     assert!(harness.results.is_empty());
-    assert_eq!(harness.requests.back().unwrap().get_bucket_id(), 5);
+    assert_eq!(harness.take_any_request().get_bucket_id(), 5);
 }
 
 #[test]

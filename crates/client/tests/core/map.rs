@@ -247,3 +247,27 @@ fn follow_the_redirect_of_an_unknown_shard_after_waiting_for_the_budget() {
         assert_eq!(sent.node, leader);
     }
 }
+
+#[test]
+fn spread_the_map_pages_of_many_clients_over_the_seeds_and_the_nodes() {
+    let (mut seeds, mut nodes) = (std::collections::BTreeSet::new(), std::collections::BTreeSet::new());
+    let mut first_page = build_large_map(30);
+    first_page.shards.truncate(1);
+    first_page.shards[0].next_id = Some(ShardId(2));
+    for seed in 0..100 {
+        let settings = CoreSettings::new((101..=109).map(|port| format!("endpoint:{port}")).collect());
+        let mut harness =
+            Harness { core: ClientCore::new(settings.clone(), seed), ..Harness::new_cold(settings) };
+        harness.submit(build_get());
+        let sent = harness.take_any_request();
+        seeds.insert(sent.node);
+        if seed % 4 == 0 {
+            harness.answer(&sent, Ok(Reply::Proxy));
+            harness.take_request(101);
+        } else {
+            harness.answer(&sent, Ok(Reply::Map(first_page.clone().into())));
+            nodes.insert(harness.take_any_request().node);
+        }
+    }
+    assert!(seeds.len() == 9 && nodes.len() > 20, "{seeds:?} {nodes:?}");
+}

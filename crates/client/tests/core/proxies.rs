@@ -10,7 +10,10 @@ fn connect_proxies(proxy_count: u16) -> Harness {
     let endpoints = (1..=proxy_count).map(|number| format!("endpoint:{number}")).collect();
     let mut harness = Harness::new_cold(CoreSettings::new(endpoints));
     harness.submit(build_get());
-    harness.answer_next(1, Ok(Reply::Proxy));
+    let sent = harness.take_any_request();
+    assert!(sent.node == 1 || proxy_count > 6, "{sent:?}");
+    harness.answer(&sent, Ok(Reply::Proxy));
+    assert!(harness.requests.iter().all(|sent| sent.node == 1), "{:?}", harness.requests);
     serve_get(&mut harness, 1);
     harness
 }

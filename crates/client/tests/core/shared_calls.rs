@@ -54,3 +54,17 @@ fn handle_input_without_operations_in_time_independent_of_earlier_calls() {
     });
     assert!(large < 30 * small, "{large:?} against {small:?}");
 }
+
+#[test]
+fn serve_concurrent_status_reads_with_one_that_began_after_them() {
+    let mut harness = Harness::new();
+    (0..10).for_each(|_| harness.submit(PlacementRequest::GetStatus { change: None }.into()));
+    let refusal = Err(Rejection::InvalidArgument(String::new()));
+    for (result, expected_count) in [(Ok(Reply::Done), 1), (refusal, 1), (Ok(Reply::Pong), 8)] {
+        assert_eq!(harness.requests.len(), 1);
+        harness.answer_next(1, result.clone());
+        let outputs = Vec::from_iter(harness.results.drain(..).map(|(result, _)| result.ok()));
+        assert_eq!(outputs, vec![result.ok().map(|reply| Output::Reply(reply.into())); expected_count]);
+    }
+    harness.assert_idle();
+}

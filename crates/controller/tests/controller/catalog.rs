@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use zonemeta_controller::{CatalogCache, MAX_DELETED_BUCKETS_PER_NAME};
+use zonemeta_controller::{CatalogCache, ControlMachine, MAX_DELETED_BUCKETS_PER_NAME};
 use zonemeta_protocol::ControlRequest::*;
 use zonemeta_protocol::*;
 use zonemeta_replication::*;
+use zonemeta_replication::{ReplyId, StateMachine};
 use zonemeta_storage::{ScanStep, WriteBatchBuilder};
 
 use crate::harness::*;
@@ -405,4 +406,56 @@ fn find_an_existing_bucket_whose_name_is_no_longer_valid() {
     controller.change_leader(3);
     let entry = controller.fetch_entry(build_create("photos-.old", 2));
     assert_eq!(entry.current.unwrap().layout.bucket_id, bucket_id);
+}
+
+#[test]
+fn continue_a_listing_of_a_copy_after_many_deleted_names() {
+    let build_entry =
+        |version| CatalogEntry { name: format!("bucket-{version:05}"), version, ..Default::default() };
+    let existing = Controller::new(3).fetch_entry(build_create("photos", 1));
+    let cache = CatalogCache::new(15_000, (2..=15_000).map(build_entry).chain([existing.clone()]).collect());
+    for (start_after, expected) in [("", build_entry(10_001)), ("bucket-10001", existing)] {
+        let query = CatalogQuery::ListBuckets { start_after: start_after.into(), max_count: 1000 };
+        assert_eq!(
+            cache.answer_query(&query, CatalogBounds::default()),
+            ControlResponse::Entries(vec![expected])
+        );
+    }
+}
+
+#[test]
+fn share_one_status_computation_among_the_requests_that_arrive_during_another() {
+    let mut controller = Controller::new(3);
+    controller.run_ticks(1);
+    for id in 0..10 {
+        let request = ShardRequest::Control(PlacementRequest::GetStatus { change: None }.into());
+        controller
+            .call_machine(|machine, context| machine.handle_request(context, ReplyId(id), request))
+            .unwrap();
+    }
+    for expected_count in [1, 10] {
+        assert_eq!(controller.effects.reads.len(), 1);
+        let output = controller.effects.reads.pop().unwrap()(&*controller.engine).unwrap();
+        controller.call_machine(|machine, context| machine.handle_read_output(context, output)).unwrap();
+        while controller.commit_proposal() {}
+        assert_eq!(controller.effects.responses.len(), expected_count);
+    }
+}
+
+#[test]
+fn announce_a_new_bucket_only_to_nodes_whose_report_is_delayed() {
+    let mut controller = Controller::new(60);
+    controller.machine =
+        ControlMachine::new(build_map(60), SigningKey::default(), WIRE_VERSION, &[]).unwrap();
+    for (id, tick_count) in [(1, 20), (2, 0)] {
+        let node = Some(NodeReport { map_version: u64::MAX, ..NodeReport::default() });
+        let report = LoadReport { node_id: NodeId(id), node, ..LoadReport::default() };
+        controller.execute_request(PlacementRequest::Report(report).into()).unwrap();
+        controller.run_ticks(tick_count);
+    }
+    let version = controller.fetch_entry(build_create("photos", 1)).version;
+    let body = Box::new(RequestBody::AnnounceCatalogVersion(version));
+    let mut operations = controller.run_ticks(2);
+    operations.retain(|operation| matches!(operation, Operation::CallNode { .. }));
+    assert_eq!(operations, [Operation::CallNode { node_id: NodeId(2), body }]);
 }

@@ -1,5 +1,6 @@
 //! The controller's agreement with the shards after a recovery from a lost quorum.
 
+use zonemeta_controller::CatalogCache;
 use zonemeta_protocol::ControlRequest::*;
 use zonemeta_protocol::*;
 
@@ -175,4 +176,56 @@ fn repeat_no_change_count_after_recovery() {
     assert_eq!(response, Ok(ControlResponse::Placement(PlacementResponse::ChangeExpired)));
     let response = controller.execute_request(PlacementRequest::GetChangeCount.into());
     assert_eq!(response, Ok(ControlResponse::Placement(PlacementResponse::ChangeCount(change_count + 1))));
+}
+
+/// Syncs `cache` with the controller, or through `relay`.
+fn sync_cache(
+    controller: &mut Controller,
+    cache: &mut CatalogCache,
+    mut relay: Option<&mut CatalogCache>,
+) -> CatalogBounds {
+    loop {
+        let request = CatalogSync { number: 1, after_version: cache.get_version() };
+        let response = match relay.as_deref_mut() {
+            Some(relay) => {
+                let bounds = sync_cache(controller, relay, None);
+                relay.answer_query(&CatalogQuery::Sync(request), bounds)
+            }
+            None => controller.execute_request(SyncCatalog(request)).unwrap(),
+        };
+        let ControlResponse::Changes(changes @ CatalogChanges { bounds, is_last_page, .. }) = response else {
+            panic!("{response:?}")
+        };
+        cache.apply_sync(changes);
+        if is_last_page {
+            return bounds;
+        }
+    }
+}
+
+#[test]
+fn answer_queries_as_the_controller_does_although_a_copy_has_a_lost_bucket() {
+    for kept_count in [0, 2500] {
+        let [mut lost, mut recovered] = [(); 2].map(|()| Controller::new(3));
+        for (controller, bucket_count) in [(&mut lost, kept_count + 1), (&mut recovered, kept_count)] {
+            (0..bucket_count)
+                .for_each(|index| _ = controller.create_bucket(&format!("bucket-{index:04}"), index));
+        }
+        recovered.now.wall_ms = 1000;
+        recover_controller(&mut recovered, EPOCH);
+        let [mut relay, mut cache] = [(); 2].map(|()| CatalogCache::default());
+        for controller in [&mut lost, &mut recovered] {
+            let bounds = sync_cache(controller, &mut cache, Some(&mut relay));
+            let lookups =
+                (0..=kept_count).map(|index| CatalogQuery::GetBucket { name: format!("bucket-{index:04}") });
+            let listing = CatalogQuery::ListBuckets {
+                start_after: format!("bucket-{}", kept_count / 1000),
+                max_count: 1000,
+            };
+            for query in lookups.chain([listing]) {
+                let expected = controller.execute_request(query.to_control_request().unwrap()).unwrap();
+                assert_eq!(cache.answer_query(&query, bounds), expected);
+            }
+        }
+    }
 }

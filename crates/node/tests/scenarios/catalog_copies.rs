@@ -2,8 +2,8 @@
 
 use zonemeta_node::Input;
 use zonemeta_protocol::{
-    CatalogEntry, ControlRequest, ControlResponse, NodeId, Operation, Output, Rejection, Reply, RequestBody,
-    ShardId, ShardRequest,
+    CatalogBounds, CatalogChanges, CatalogEntry, CatalogQuery, CatalogSync, ControlRequest, ControlResponse,
+    NodeId, Operation, Output, Rejection, Reply, RequestBody, ShardId, ShardRequest,
 };
 
 use crate::harness::*;
@@ -62,6 +62,64 @@ fn copy_catalog_from_another_node_after_wipe() {
     cluster[wiped_id].cycle_power();
     cluster.run_for(SECOND);
     assert_eq!(get_cached_entry(&mut cluster, wiped_id), Some(entry));
+}
+
+/// Returns the only sync that the node has requested since the previous call.
+fn take_sync(cluster: &mut Cluster, node_id: NodeId) -> CatalogSync {
+    cluster.run_for(SECOND / 10);
+    let syncs = Vec::from_iter(cluster[node_id].operations.drain(..).filter_map(|operation| {
+        let Operation::CallShard { request, .. } = operation else { return None };
+        if let ShardRequest::Control(ControlRequest::SyncCatalog(sync)) = *request {
+            Some(sync)
+        } else {
+            None
+        }
+    }));
+    assert_eq!(syncs.len(), 1, "{syncs:?}");
+    syncs[0]
+}
+
+fn execute_sync(cluster: &mut Cluster, node_id: NodeId) -> Reply {
+    let request = ControlRequest::SyncCatalog(take_sync(cluster, node_id));
+    cluster.call_leader(ShardId::CONTROLLER, ShardRequest::Control(request)).unwrap()
+}
+
+fn submit_query(cluster: &mut Cluster, node_id: NodeId) -> u64 {
+    cluster.submit_body(node_id, RequestBody::QueryCatalog(CatalogQuery::GetBucket { name: "photos".into() }))
+}
+
+#[test]
+fn answer_queries_only_after_one_sync_that_began_after_their_arrival() {
+    let ((mut cluster, _), node_id) = (Cluster::start(), NODE_IDS[2]);
+    let early_ids = [(); 20].map(|()| submit_query(&mut cluster, node_id));
+    let early_reply = execute_sync(&mut cluster, node_id);
+    let missing = cluster.get_bucket("photos");
+    let created = cluster.create_bucket("photos");
+    let late_ids = [(); 20].map(|()| submit_query(&mut cluster, node_id));
+    cluster.run_for(SECOND / 10);
+    deliver_reply(&mut cluster, node_id, early_reply);
+    let late_reply = execute_sync(&mut cluster, node_id);
+    deliver_reply(&mut cluster, node_id, late_reply);
+    for (request_ids, entry) in [(early_ids, missing), (late_ids, created)] {
+        let expected = Ok(Reply::Control(ControlResponse::Entry(entry).into()));
+        request_ids.into_iter().for_each(|id| assert_eq!(cluster.wait_for_response(id), expected));
+    }
+    let unanswered_id = submit_query(&mut cluster, node_id);
+    assert!(matches!(cluster.wait_for_response(unanswered_id), Err(Rejection::Overloaded { .. })));
+}
+
+#[test]
+fn keep_the_updates_of_a_bucket_across_power_loss() {
+    let ((mut cluster, mut entry), node_id) = (start_with_cached_bucket(), NODE_IDS[2]);
+    entry.version += 1;
+    entry.updates.published.generation = entry.version;
+    let bounds = CatalogBounds { version: entry.version, ..CatalogBounds::default() };
+    let changes = CatalogChanges { bounds, entries: vec![entry.clone()], ..CatalogChanges::default() };
+    deliver_reply(&mut cluster, node_id, Reply::Control(ControlResponse::Changes(changes).into()));
+    cluster.run_for(2 * SECOND);
+    cluster[node_id].cycle_power();
+    cluster.run_for(SECOND);
+    assert_eq!(get_cached_entry(&mut cluster, node_id), Some(entry));
 }
 
 /// Restarts `node_id` with `catalog_bytes`, and passes its operations to the controller for 6 s.

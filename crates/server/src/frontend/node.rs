@@ -32,7 +32,7 @@ pub(crate) fn start_node_frontend(
     Ok(Client::new(build_client_config(&process))?)
 }
 
-/// The node's own address comes first, so that a starting cluster does not converge on one seed.
+/// The node's own address comes first, so that a small starting cluster does not converge on one seed.
 fn build_client_config(process: &ProcessState) -> ClientConfig {
     let mut nodes = process.config.nodes.clone();
     let own_index = nodes.iter().position(|node| node.id == process.config.id);

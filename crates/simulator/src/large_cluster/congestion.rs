@@ -30,7 +30,7 @@ const WARM_UP_TIME: Nanos = 500 * MILLISECOND;
 pub struct CongestionOptions {
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u16).range(3..=1000))]
     pub nodes: u16,
-    #[arg(long, default_value_t = 3000, value_parser = clap::value_parser!(u16).range(1..=10_000))]
+    #[arg(long, default_value_t = 3000, value_parser = clap::value_parser!(u16).range(1..=30_000))]
     pub clients: u16,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -63,6 +63,12 @@ pub struct CongestionOptions {
     /// Multiplies the load by this factor in place of the cut
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=100))]
     pub surge_factor: Option<u16>,
+    /// All clients start at second 0, without a map, buckets or connections
+    #[arg(long)]
+    pub cold_clients: bool,
+    /// The percentage of lookups that become get_bucket or name a missing bucket, in equal parts
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=100))]
+    pub catalog_percent: u8,
     /// Clients retry immediately, and their connections use Nagle's algorithm under congestion
     #[arg(long)]
     pub immediate_retries: bool,
@@ -75,6 +81,9 @@ pub struct CongestionSecond {
     pub writes: ResultCounts,
     pub lookups: ResultCounts,
     pub request_count: u64,
+    /// The requests that each node has received, other than for the controller.
+    pub node_request_counts: Vec<u64>,
+    pub controller_request_count: u64,
     pub dial_count: u64,
     /// Leadership transfers, by the planner or by the nodes.
     pub transfer_count: u64,
@@ -95,6 +104,8 @@ pub struct CongestionReport {
     /// The inputs and effects of the busiest survivor's worker during the cut, over the mean. In a large
     /// cluster that is the controller's leader.
     pub message_ratio: f64,
+    /// As [`super::FailoverReport::takeover_share`], at the end of the cut.
+    pub takeover_share: f64,
 }
 
 /// Returns an error if the preparation times out or a node fails.
@@ -116,10 +127,12 @@ pub fn run_congestion(
         if options.sudden_slowdown { vec![FULL_CORE_SPEED; core_speeds.len()] } else { core_speeds.clone() };
     let mut cluster = LargeCluster::start_nodes(&cluster_options, options.clients.into(), initial_speeds)?;
     cluster.create_buckets()?;
-    cluster.connect_clients()?;
+    let warm_clients = if options.cold_clients { &[][..] } else { &cluster.world.workload.clients };
+    cluster.connect_clients([warm_clients, &[cluster.probe_client]].concat())?;
+    cluster.traffic.catalog_percent = options.catalog_percent.into();
     let retry = if options.immediate_retries { RetryPolicy::Immediate } else { TRAFFIC_OPTIONS.retry };
     cluster.start_traffic(Options { retry, ..TRAFFIC_OPTIONS });
-    cluster.run_for(WARM_UP_TIME)?;
+    cluster.run_for(if options.cold_clients { 0 } else { WARM_UP_TIME })?;
     cluster.core_speeds = core_speeds;
     cluster.limit_machines(options);
     cluster.world.clients.has_retransmissions = true;
@@ -140,6 +153,7 @@ pub fn run_congestion(
     let (probes, surge_factor) = (cluster.build_probes()?, f64::from(options.surge_factor.unwrap_or(1)));
     let (cut_time, probe_count, initial_counts) =
         (cluster.world.get_time(), probes.len(), cluster.count_messages());
+    let old_leaders = cluster.find_leaders(None);
     cluster.world.network.block_links(&links);
     cluster.start_operations(probes);
     cluster.traffic.flows.iter_mut().for_each(|flow| flow.operation_rate *= surge_factor);
@@ -147,6 +161,7 @@ pub fn run_congestion(
     cluster.traffic.flows.iter_mut().for_each(|flow| flow.operation_rate /= surge_factor);
     let leaders = cluster.find_leaders(Some(zone));
     let balance = cluster.measure_balance(&leaders, Some(zone));
+    let (_, takeover_share) = cluster.measure_takeover(zone, &old_leaders, &leaders);
     let counts =
         cluster.count_messages().into_iter().zip(initial_counts).map(|(end, start)| (end - start) as f64);
     let message_ratio = compute_imbalance(counts.collect(), Some(zone));
@@ -157,7 +172,7 @@ pub fn run_congestion(
     let is_writable = results.iter().filter(|(_, result)| result.is_ok()).count() == probe_count;
     let writable_after =
         results.last().filter(|_| is_writable).map(|(time, _)| Duration::from_nanos(time - cut_time));
-    Ok(CongestionReport { seconds, writable_after, balance, message_ratio })
+    Ok(CongestionReport { seconds, writable_after, balance, message_ratio, takeover_share })
 }
 
 fn draw_core_speeds(options: &CongestionOptions) -> Vec<u32> {
@@ -169,13 +184,12 @@ fn draw_core_speeds(options: &CongestionOptions) -> Vec<u32> {
 }
 
 impl LargeCluster {
-    /// Makes every client cache the buckets and connect to every node, as a long-lived client has.
-    fn connect_clients(&mut self) -> CheckResult {
+    /// Makes each of `clients` cache the buckets and connect to every node, as a long-lived client has.
+    fn connect_clients(&mut self, clients: Vec<usize>) -> CheckResult {
         let build_ping =
             |node| Operation::CallNode { node_id: get_node_id(node), body: Box::new(RequestBody::Ping) };
         let steps =
             [self.traffic.build_bucket_lookups(), (0..self.world.machines.len()).map(build_ping).collect()];
-        let clients = [&self.world.workload.clients[..], &[self.probe_client]].concat();
         for clients in clients.chunks(WARM_UP_CLIENT_COUNT) {
             for operations in &steps {
                 for &client in clients {
@@ -242,6 +256,8 @@ impl LargeCluster {
     fn measure_second(&mut self, second: usize) -> Result<CongestionSecond, String> {
         let initial_counts = self.count_traffic();
         self.world.clients.traffic_results = Default::default();
+        self.node_request_counts.fill(0);
+        self.controller_request_count = 0;
         self.run_for(SECOND)?;
         let (counts, [lookups, writes]) = (self.count_traffic(), self.world.clients.traffic_results);
         let [request_count, dial_count, packet_count, transfer_count] =
@@ -257,6 +273,8 @@ impl LargeCluster {
             writes,
             lookups,
             request_count,
+            node_request_counts: self.node_request_counts.clone(),
+            controller_request_count: self.controller_request_count,
             dial_count,
             transfer_count,
             packet_count,

@@ -61,6 +61,24 @@ impl LargeCluster {
         let finish_times = self.finish_operations(probe_count)?.into_iter().map(|(time, _)| time);
         let writable_after = Duration::from_nanos(finish_times.max().unwrap_or(loss_time) - loss_time);
 
+        let (orphaned_count, takeover_share) = self.measure_takeover(zone, &old_leaders, &leaders);
+        Ok(FailoverReport {
+            zone,
+            is_controller_reachable,
+            writable_after,
+            balance,
+            orphaned_count,
+            takeover_share,
+        })
+    }
+
+    /// Returns [`FailoverReport::orphaned_count`] and [`FailoverReport::takeover_share`].
+    pub(super) fn measure_takeover(
+        &self,
+        zone: usize,
+        old_leaders: &Leaders,
+        leaders: &Leaders,
+    ) -> (usize, f64) {
         let orphans =
             old_leaders.iter().filter(|&(_, &node)| get_zone(node) == zone).map(|(shard_id, _)| shard_id);
         let mut takeover_counts = vec![0.0; self.world.machines.len()];
@@ -70,16 +88,7 @@ impl LargeCluster {
             .for_each(|&node| takeover_counts[node] += 1.0);
         let takeover_counts = select_survivors(takeover_counts, Some(zone));
         let takeover_share = compute_top_share(&takeover_counts, (takeover_counts.len() / 20).max(1));
-
-        let orphaned_count = orphans.count();
-        Ok(FailoverReport {
-            zone,
-            is_controller_reachable,
-            writable_after,
-            balance,
-            orphaned_count,
-            takeover_share,
-        })
+        (orphans.count(), takeover_share)
     }
 
     pub(super) fn restore_zone(&mut self, zone: usize) -> CheckResult {

@@ -74,6 +74,9 @@ struct LargeCluster {
     core_speeds: Vec<u32>,
     speed_sample_time: Nanos,
     is_controller_reachable: bool,
+    /// By node, and for the controller, since the start of the measured second.
+    node_request_counts: Vec<u64>,
+    controller_request_count: u64,
     /// Clients find moved shards through the nodes' maps, so these must be current before a failover.
     maps_limited_until: Nanos,
 }
@@ -164,6 +167,8 @@ impl LargeCluster {
             core_speeds,
             speed_sample_time: 0,
             is_controller_reachable: true,
+            node_request_counts: vec![0; options.node_count],
+            controller_request_count: 0,
             maps_limited_until: 0,
         };
         cluster.wait_for_preferred_leaders()?;
@@ -187,6 +192,8 @@ impl LargeCluster {
                         RequestBody::Shard(ShardId::CONTROLLER, _)
                             | RequestBody::Relay(ShardId::CONTROLLER, _)
                     );
+                    self.node_request_counts[node] += u64::from(!is_for_controller);
+                    self.controller_request_count += u64::from(is_for_controller);
                     if self.is_controller_reachable || !is_for_controller {
                         self.adjust_report(&mut request);
                         self.world.receive_message(node, Message::Request { connection_index, request });

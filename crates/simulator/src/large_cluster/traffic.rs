@@ -21,6 +21,7 @@ const REAL_SHARD_RATE: u32 = 9_200 / SHARDS_PER_NODE as u32;
 const RATE_SIGMA: f64 = 0.5;
 const HOT_PROBABILITY: f64 = 0.01;
 const HOT_FACTOR: f64 = 10.0;
+const MISSING_BUCKET: &str = "missing";
 const KEYS_PER_STRIPE: usize = 64;
 
 /// The traffic of one initial shard. It visits its keys in turn.
@@ -38,6 +39,9 @@ pub struct Traffic {
     pub flows: Vec<Flow>,
     /// How many real operations each simulated one stands for.
     pub report_factor: u32,
+    /// See [`super::CongestionOptions::catalog_percent`].
+    pub catalog_percent: usize,
+    lookup_count: usize,
     bucket_count: u32,
     /// By stripe index. A key has the same index in every bucket.
     keys: Vec<Vec<String>>,
@@ -61,6 +65,14 @@ impl Traffic {
 }
 
 impl Flow {
+    fn build_lookup(&self, key: &str, lookup_number: usize, catalog_percent: usize) -> Operation {
+        match (lookup_number / 2 % 100 < catalog_percent, lookup_number % 2) {
+            (false, _) => Operation::GetObject { bucket: self.bucket.clone(), key: key.into() },
+            (true, 0) => Operation::GetBucket { bucket: self.bucket.clone() },
+            (true, _) => Operation::GetObject { bucket: MISSING_BUCKET.into(), key: key.into() },
+        }
+    }
+
     pub fn build_put(&self, key: &str) -> Operation {
         Operation::PutObject(PutObject {
             bucket: self.bucket.clone(),
@@ -110,7 +122,14 @@ impl Traffic {
         let factor = f64::from(shard_rate) * flows.len() as f64 / total_rate;
         flows.iter_mut().for_each(|flow| flow.operation_rate *= factor);
         let report_factor = REAL_SHARD_RATE.div_ceil(shard_rate);
-        Traffic { flows, report_factor, bucket_count, keys: generate_keys() }
+        Traffic {
+            flows,
+            report_factor,
+            catalog_percent: 0,
+            lookup_count: 0,
+            bucket_count,
+            keys: generate_keys(),
+        }
     }
 
     /// Returns every key's position and real rate, in order.
@@ -190,13 +209,17 @@ impl LargeCluster {
                 operations.push(if (flow.operation_count as f64 * WRITE_SHARE).fract() < WRITE_SHARE {
                     flow.build_put(key)
                 } else {
-                    Operation::GetObject { bucket: flow.bucket.clone(), key: key.clone() }
+                    self.traffic.lookup_count += 1;
+                    flow.build_lookup(key, self.traffic.lookup_count, self.traffic.catalog_percent)
                 });
             }
         }
         for operation in operations {
             let client = self.world.random.choose_item(&self.world.workload.clients);
-            let caller = Caller::Traffic { is_write: matches!(operation, Operation::PutObject(_)) };
+            let is_bucket_missing =
+                matches!(&operation, Operation::GetObject { bucket, .. } if bucket == MISSING_BUCKET);
+            let caller =
+                Caller::Traffic { is_write: matches!(operation, Operation::PutObject(_)), is_bucket_missing };
             self.world.submit_operation(client, operation, self.traffic_options, caller);
         }
     }
