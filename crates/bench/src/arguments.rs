@@ -99,6 +99,9 @@ pub struct ProxyArguments {
     /// Send the scheduled load to the proxies over gRPC
     #[arg(long, requires = "proxies")]
     pub grpc: bool,
+    /// Send all calls of a client on one gRPC stream
+    #[arg(long, requires = "grpc")]
+    pub stream_calls: bool,
 }
 
 impl ProxyArguments {

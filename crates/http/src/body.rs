@@ -69,18 +69,46 @@ impl BodyReader {
         mut body: Body,
     ) -> Result<BufferedBody<'_>, Failure> {
         let deadline = tokio::time::Instant::now() + self.timeout;
-        let result =
-            tokio::time::timeout_at(deadline, self.buffer_body(caller, &mut body)).await.map_err(|_| {
-                Error::invalid_argument(format!(
-                    "request body is incomplete after the timeout of {:?}",
-                    self.timeout
-                ))
-            })?;
+        let result = self.limit_read_time(self.buffer_body(caller, &mut body)).await?;
         if result.is_err() {
             // The first error stands whether or not the rest of the body arrives in time.
             let _ = tokio::time::timeout_at(deadline, discard_body(&mut body)).await;
         }
         result
+    }
+
+    pub async fn limit_read_time<T>(&self, read: impl Future<Output = T>) -> Result<T, Error> {
+        tokio::time::timeout(self.timeout, read).await.map_err(|_| {
+            Error::invalid_argument(format!(
+                "request body is incomplete after the timeout of {:?}",
+                self.timeout
+            ))
+        })
+    }
+
+    pub fn create_empty_permit(&self, caller: &Arc<CallerUsage>) -> Reservation<'_> {
+        self.request_permits.create_reservation(caller)
+    }
+
+    pub fn acquire_permit(&self, caller: &Arc<CallerUsage>) -> Result<Reservation<'_>, Error> {
+        let mut permit = self.create_empty_permit(caller);
+        permit.raise_amount(1).map(|()| permit).map_err(|(scope, limit)| {
+            let message = format!("requests in progress of this {scope} reached the limit of {limit}");
+            Error::new(ErrorCode::RetryLater, message)
+        })
+    }
+
+    pub fn create_reservation(&self, caller: &Arc<CallerUsage>) -> Reservation<'_> {
+        self.budget.create_reservation(caller)
+    }
+
+    /// Raises `reservation` to cover a body of `size_bytes`.
+    pub fn reserve_bytes(&self, reservation: &mut Reservation, size_bytes: usize) -> Result<(), Error> {
+        reservation.raise_amount(size_bytes.saturating_sub(UNRESERVED_BYTES)).map_err(|(scope, limit)| {
+            let message =
+                format!("request bodies in progress of this {scope} reached the limit of {limit} bytes");
+            Error::new(ErrorCode::RetryLater, message)
+        })
     }
 
     /// Reads the body of a request that is rejected whatever it holds.
@@ -94,30 +122,19 @@ impl BodyReader {
         body: &mut Body,
     ) -> Result<BufferedBody<'_>, Failure> {
         validate_size(body.size_hint().lower())?;
-        let mut permit = self.request_permits.create_reservation(caller);
-        permit.raise_amount(1).map_err(|(scope, limit)| {
-            let message = format!("requests in progress of this {scope} reached the limit of {limit}");
-            Error::new(ErrorCode::RetryLater, message)
-        })?;
-        let (mut buffer, mut reservation) = (Vec::new(), self.budget.create_reservation(caller));
+        let permit = self.acquire_permit(caller)?;
+        let (mut buffer, mut reservation) = (Vec::new(), self.create_reservation(caller));
         while let Some(chunk) = read_chunk(body).await? {
             let size_bytes = buffer.len() + chunk.len();
             validate_size(size_bytes as u64)?;
-            reservation.raise_amount(size_bytes.saturating_sub(UNRESERVED_BYTES)).map_err(
-                |(scope, limit)| {
-                    let message = format!(
-                        "request bodies in progress of this {scope} reached the limit of {limit} bytes"
-                    );
-                    Error::new(ErrorCode::RetryLater, message)
-                },
-            )?;
+            self.reserve_bytes(&mut reservation, size_bytes)?;
             buffer.extend_from_slice(&chunk);
         }
         Ok(BufferedBody { bytes: buffer, reservation, permit })
     }
 }
 
-fn validate_size(size_bytes: u64) -> Result<(), Failure> {
+pub(crate) fn validate_size(size_bytes: u64) -> Result<(), Failure> {
     if size_bytes > MAX_REQUEST_BYTES as u64 {
         let message =
             format!("request body is at least {size_bytes} bytes; the limit is {MAX_REQUEST_BYTES}");
@@ -127,7 +144,7 @@ fn validate_size(size_bytes: u64) -> Result<(), Failure> {
 }
 
 /// Returns `None` at the end of the body. Trailers count as an empty chunk.
-async fn read_chunk(body: &mut Body) -> Result<Option<Bytes>, Error> {
+pub(crate) async fn read_chunk(body: &mut Body) -> Result<Option<Bytes>, Error> {
     let frame = body.frame().await.transpose();
     let frame =
         frame.map_err(|error| Error::invalid_argument(format!("request body is unreadable: {error}")))?;

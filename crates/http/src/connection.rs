@@ -12,6 +12,7 @@ use std::time::Duration;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::{Extensions, HeaderMap};
 use hyper::body::{Frame, SizeHint};
+use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use zonemeta_client::Client;
 use zonemeta_protocol::{Error, ErrorCode};
@@ -47,6 +48,7 @@ pub struct Connection {
     pub(crate) is_admitted: fn() -> bool,
     pub(crate) retry_filter: RetryFilter,
     unsent: Mutex<UnsentResponses>,
+    pub(crate) closing: SetOnce<()>,
 }
 
 #[derive(Default)]
@@ -85,7 +87,13 @@ impl Connection {
             is_admitted,
             retry_filter: RetryFilter::default(),
             unsent: Mutex::default(),
+            closing: SetOnce::new(),
         }
+    }
+
+    /// Makes each stream of calls end once it has answered those in progress.
+    pub fn close_streams(&self) {
+        _ = self.closing.set(());
     }
 
     pub(crate) fn from_extensions(extensions: &Extensions) -> Result<Arc<Connection>, Error> {
@@ -202,14 +210,37 @@ impl ResponseBudget {
         &'static self,
         connection: Arc<Connection>,
         permit: Reservation<'static>,
-        EncodedBody { data, is_read }: EncodedBody,
+        body: EncodedBody,
         build_trailers: Option<fn() -> HeaderMap>,
     ) -> Result<Body, Error> {
-        if data.len() > MAX_SMALL_RESPONSE_BYTES && is_read {
-            self.check_capacity(&connection)?;
-        }
-        let data = Some(Bytes::from_owner(UnsentBody::new(data, connection, self, permit)));
+        self.check_response(&connection, &body)?;
+        let data = Some(self.track_response(connection, permit, body.data));
         Ok(Body::new(ResponseFrames { data, build_trailers }))
+    }
+
+    /// Refuses a large read at the limits.
+    pub fn check_response(&self, connection: &Connection, body: &EncodedBody) -> Result<(), Error> {
+        if body.data.len() > MAX_SMALL_RESPONSE_BYTES && body.is_read {
+            self.check_capacity(connection)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Fails at the limits, unless `connection` has next to nothing unsent.
+    pub fn check_backlog(&self, connection: &Connection) -> Result<(), Error> {
+        let has_backlog = connection.unsent.lock().unwrap().size_bytes > MAX_SMALL_RESPONSE_BYTES;
+        if has_backlog { self.check_capacity(connection) } else { Ok(()) }
+    }
+
+    /// Like [`ResponseBudget::admit_response`], without a check.
+    pub fn track_response(
+        &'static self,
+        connection: Arc<Connection>,
+        permit: Reservation<'static>,
+        data: Vec<u8>,
+    ) -> Bytes {
+        Bytes::from_owner(UnsentBody::new(data, connection, self, permit))
     }
 }
 

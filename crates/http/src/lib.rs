@@ -18,6 +18,7 @@ mod request;
 mod response;
 mod shared_budget;
 
+use std::ops::Deref;
 use std::time::Duration;
 
 use axum::extract::Request;
@@ -36,7 +37,7 @@ pub use crate::connection::Connection;
 use crate::connection::EncodedBody;
 pub use crate::failure::is_retry_later;
 use crate::failure::{Failure, truncate_text};
-pub use crate::grpc::{MetadataService, ResponseFuture, proto};
+pub use crate::grpc::{MetadataService, ResponseFuture, StreamHost, proto};
 pub use crate::origin::reject_foreign_origin;
 pub use crate::request::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS, parse_request};
 pub use crate::response::{BatchResult, ErrorBody, ErrorDetail, RecordBody, SuccessBody, VersionBody};
@@ -98,7 +99,7 @@ async fn handle_operation(request: Request) -> Result<Response, Failure> {
 /// The caller holds the reservation of `request_body`, which also covers the parsed call.
 async fn serve_call(
     connection: &Connection,
-    request_body: Vec<u8>,
+    request_body: impl Deref<Target = [u8]>,
     parse_call: impl FnOnce(&[u8]) -> Result<(Call, Duration), Error>,
     encode_body: fn(SuccessBody) -> Result<Vec<u8>, Error>,
 ) -> Result<EncodedBody, Error> {

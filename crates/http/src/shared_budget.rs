@@ -95,6 +95,11 @@ pub(crate) struct Reservation<'a> {
 }
 
 impl Reservation<'_> {
+    /// `other` has the same budget and caller.
+    pub fn merge_reservation(&mut self, mut other: Self) {
+        self.amount += std::mem::take(&mut other.amount);
+    }
+
     /// Each thread that calls this at the same time can exceed the limits by one increase.
     pub fn raise_amount(&mut self, amount: usize) -> Result<(), ReachedLimit> {
         if let missing_amount @ 1.. = amount.saturating_sub(self.amount) {

@@ -1,11 +1,12 @@
 """The operations."""
 
+import itertools
 import os
 import time
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
-from typing import Any, Self, TypedDict, TypeVar, Unpack
+from typing import TYPE_CHECKING, Any, Self, TypedDict, TypeVar, Unpack
 
 import msgspec
 
@@ -15,7 +16,19 @@ from zonemeta.retry import Request, repeat_requests
 from zonemeta.transport import Transport
 from zonemeta.types import Location
 
+if TYPE_CHECKING:
+    from zonemeta.grpc_transport import GrpcTransport
+
 MAX_RESPONSE_MARGIN_S = 0.25
+REQUESTS_PER_STREAM = 1000
+# The operation and the result type of each request type.
+STREAMED_OPERATIONS: dict[type, tuple[str, type]] = {
+    types.Get: ("get_object", types.Record),
+    types.Put: ("put_object", types.Written),
+    types.Delete: ("delete_object", types.Deleted),
+    types.Relocate: ("relocate_object", types.Revised),
+    types.UpdateMetadata: ("update_metadata", types.Revised),
+}
 
 T = TypeVar("T")
 PageType = TypeVar("PageType", bound=types.Page)
@@ -66,9 +79,14 @@ class Client:
         self._transport = Transport(endpoints, credentials, pool_size, response_margin_s)
         self._timeout_s = timeout_s - response_margin_s
         self._attempt_timeout_s = attempt_timeout_s
+        self._grpc_arguments = (list(endpoints), credentials, response_margin_s)
+        self._grpc_transport: GrpcTransport | None = None
 
     def close(self) -> None:
         self._transport.close()
+        if (transport := self._grpc_transport) is not None:
+            self._grpc_transport = None
+            transport.close()
 
     def __enter__(self) -> Self:
         return self
@@ -218,6 +236,20 @@ class Client:
     def batch_update_metadata(self, requests: Iterable[types.UpdateMetadata]) -> list[types.Revised | Error]:
         writes = [_build_write(msgspec.structs.asdict(update)) for update in requests]
         return self._execute_batch("batch_update_metadata", writes, types.Revised)
+
+    def stream_requests(
+        self, requests: Iterable[types.Get | types.Put | types.Delete | types.Relocate | types.UpdateMetadata]
+    ) -> Iterator[types.Record | types.Written | Error]:
+        """Yields the result of each request, in order. Requires `zonemeta[grpc]`, and must not precede a fork.
+
+        Takes `REQUESTS_PER_STREAM` requests at a time, which run concurrently and share one `timeout_s`.
+        """
+        from zonemeta.grpc_transport import GrpcTransport
+
+        transport = self._grpc_transport = self._grpc_transport or GrpcTransport(*self._grpc_arguments)
+        iterator = iter(requests)
+        while group := list(itertools.islice(iterator, REQUESTS_PER_STREAM)):
+            yield from self._execute_stream(transport, group)
 
     def create_upload(
         self, bucket: str, key: str, *, metadata: Mapping[str, str] | None = None, request_id: str | None = None
@@ -413,3 +445,19 @@ class Client:
         repeat_requests(requests, send_attempt, self._timeout_s)
         results = (request.result for request in requests)
         return [result if isinstance(result, Error) else msgspec.convert(result, result_type) for result in results]
+
+    def _execute_stream(self, transport: "GrpcTransport", group: Sequence[msgspec.Struct]) -> Iterator[Any]:
+        requests, operations = [], {}
+        for item in group:
+            body = msgspec.structs.asdict(item)
+            requests.append(Request(body, is_write=False) if isinstance(item, types.Get) else _build_write(body))
+            operations[id(requests[-1])] = STREAMED_OPERATIONS[type(item)]
+
+        def send_attempt(unfinished: Sequence[Request], remaining_s: float) -> list[Any]:
+            calls = [(operations[id(request)][0], request.body) for request in unfinished]
+            return transport.send_requests(calls, min(remaining_s, self._attempt_timeout_s))
+
+        repeat_requests(requests, send_attempt, self._timeout_s)
+        for request in requests:
+            result, result_type = request.result, operations[id(request)][1]
+            yield result if isinstance(result, Error) else msgspec.convert(result, result_type)

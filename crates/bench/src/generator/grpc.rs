@@ -1,28 +1,50 @@
 //! Sends the scheduled operations over gRPC, with one attempt each, as a generated client does.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use hyper_util::rt::TokioIo;
-use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tonic::Status;
 use tonic::transport::{Channel, Endpoint};
 use zonemeta_client::{AttemptCounts, ClientTls, Completion};
-use zonemeta_http::proto::{self, metadata_client::MetadataClient};
-use zonemeta_protocol::{
-    Condition, DeleteObject, Error, ErrorCode, ListObjects, Location, ObjectContent, ObjectSummary,
-    Operation, Output, Page, PutObject, Record, Timestamp, Written,
-};
+use zonemeta_http::proto::metadata_client::MetadataClient;
+use zonemeta_http::proto::{self, call_request, call_response};
+use zonemeta_protocol::{Error, ErrorCode, Operation, Output};
 use zonemeta_transport::{DialOptions, dial_stream};
+
+use super::grpc_messages::{build_request, convert_result, parse_error};
 
 /// The server gets this much less than the caller's timeout, so that its error arrives.
 const RESPONSE_MARGIN: Duration = Duration::from_millis(20);
+const STREAM_TIMEOUT_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
-pub struct GrpcCaller(MetadataClient<Channel>);
+pub struct GrpcTarget {
+    pub address: String,
+    /// Whether all calls share one `StreamCalls`.
+    pub is_streaming: bool,
+}
+
+pub struct GrpcCaller {
+    client: MetadataClient<Channel>,
+    stream: Option<UnboundedSender<(call_request::Request, PendingCall)>>,
+}
+
+struct PendingCall {
+    tag: u64,
+    completions: UnboundedSender<Completion>,
+    is_read: bool,
+    server_deadline: Instant,
+    deadline: Instant,
+}
 
 impl GrpcCaller {
     /// Starts to connect. Requires a tokio runtime.
-    pub fn new(address: String, tls: Option<ClientTls>) -> anyhow::Result<GrpcCaller> {
+    pub fn new(
+        GrpcTarget { address, is_streaming }: GrpcTarget,
+        tls: Option<ClientTls>,
+    ) -> anyhow::Result<GrpcCaller> {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))?;
         let options = DialOptions { tls, ..DialOptions::default() };
         let channel = endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
@@ -32,10 +54,14 @@ impl GrpcCaller {
                 stream.map(|stream| TokioIo::new(tokio::io::join(stream.read_half, stream.write_half)))
             }
         }));
-        let caller = GrpcCaller(MetadataClient::new(channel));
-        let mut client = caller.0.clone();
-        tokio::spawn(async move { client.get_object(proto::GetObjectRequest::default()).await });
-        Ok(caller)
+        let client = MetadataClient::new(channel);
+        tokio::spawn(call_method(client.clone(), call_request::Request::GetObject(Default::default())));
+        let stream = is_streaming.then(|| {
+            let (sender, receiver) = unbounded_channel();
+            tokio::spawn(run_streams(client.clone(), receiver));
+            sender
+        });
+        Ok(GrpcCaller { client, stream })
     }
 
     pub fn supports_operation(operation: &Operation) -> bool {
@@ -50,148 +76,109 @@ impl GrpcCaller {
         tag: u64,
         completions: &UnboundedSender<Completion>,
     ) {
-        let (caller, completions) = (self.clone(), completions.clone());
+        let (now, server_timeout) = (Instant::now(), timeout - RESPONSE_MARGIN.min(timeout / 10));
+        let call = PendingCall {
+            tag,
+            completions: completions.clone(),
+            is_read: operation.is_read(),
+            server_deadline: now + server_timeout,
+            deadline: now + timeout,
+        };
+        let request = build_request(operation, Some(server_timeout.as_millis() as u64));
+        if let Some(stream) = &self.stream {
+            return stream.send((request, call)).expect("the task ends only with its sender");
+        }
+        let response = tokio::time::timeout(timeout, call_method(self.client.clone(), request));
         tokio::spawn(async move {
-            let lost_code =
-                if operation.is_read() { ErrorCode::RetryLater } else { ErrorCode::OutcomeUnknown };
-            let server_timeout = timeout - RESPONSE_MARGIN.min(timeout / 10);
-            let start = Instant::now();
-            let call = caller.execute_operation(operation, Some(server_timeout.as_millis() as u64));
-            let result = tokio::time::timeout(timeout, call)
-                .await
-                .unwrap_or_else(|_| Err(Status::deadline_exceeded("timed out")));
-            let mut attempts = AttemptCounts::default();
-            let result = result.map_err(|status| {
-                let code = find_error_code(&status);
-                attempts.is_last_timed_out = code.is_none() || start.elapsed() >= server_timeout;
-                attempts.timed_out = attempts.is_last_timed_out.into();
-                attempts.rejected =
-                    (code == Some(ErrorCode::RetryLater) && !attempts.is_last_timed_out).into();
-                Error::new(code.unwrap_or(lost_code), status.message())
-            });
-            _ = completions.send(Completion { tag, result, attempts, completed_at: Instant::now() });
+            match response.await {
+                Ok(Ok(result)) => call.finish_call(convert_result(result), false),
+                Ok(Err(status)) => call.fail_call(&status),
+                Err(_) => call.fail_call(&Status::deadline_exceeded("timed out")),
+            }
         });
     }
+}
 
-    async fn execute_operation(
-        mut self,
-        operation: Operation,
-        timeout_ms: Option<u64>,
-    ) -> Result<Output, Status> {
-        let written = match operation {
-            Operation::GetObject { bucket, key } => {
-                let request = proto::GetObjectRequest {
-                    include_delete_marker: None,
-                    bucket,
-                    key,
-                    version: None,
-                    timeout_ms,
-                };
-                return Ok(Output::Record(convert_record(self.0.get_object(request).await?.into_inner())));
+impl PendingCall {
+    fn fail_call(self, status: &Status) {
+        let code = status.metadata().get("zonemeta-error-code").and_then(|code| code.to_str().ok());
+        let lost_code = if self.is_read { ErrorCode::RetryLater } else { ErrorCode::OutcomeUnknown };
+        let message = status.message().to_owned();
+        match code {
+            Some(code) => self.finish_call(Err(parse_error(code, message)), false),
+            None => self.finish_call(Err(Error::new(lost_code, message)), true),
+        }
+    }
+
+    fn finish_call(self, result: Result<Output, Error>, is_lost: bool) {
+        let (completed_at, mut attempts) = (Instant::now(), AttemptCounts::default());
+        if let Err(error) = &result {
+            attempts.is_last_timed_out = is_lost || completed_at >= self.server_deadline;
+            attempts.timed_out = attempts.is_last_timed_out.into();
+            attempts.rejected = (error.code == ErrorCode::RetryLater && !attempts.is_last_timed_out).into();
+        }
+        _ = self.completions.send(Completion { tag: self.tag, result, attempts, completed_at });
+    }
+}
+
+async fn call_method(
+    mut client: MetadataClient<Channel>,
+    request: call_request::Request,
+) -> Result<call_response::Result, Status> {
+    use call_request::Request;
+    use call_response::Result as Response;
+    Ok(match request {
+        Request::GetObject(get) => Response::GetObject(client.get_object(get).await?.into_inner()),
+        Request::PutObject(put) => Response::PutObject(client.put_object(put).await?.into_inner()),
+        Request::DeleteObject(delete) => {
+            Response::DeleteObject(client.delete_object(delete).await?.into_inner())
+        }
+        Request::ListObjects(listing) => {
+            Response::ListObjects(client.list_objects(listing).await?.into_inner())
+        }
+        request => unreachable!("build_request returned {request:?}"),
+    })
+}
+
+/// After the end of a stream, the next call opens another.
+async fn run_streams(
+    mut client: MetadataClient<Channel>,
+    mut calls: UnboundedReceiver<(call_request::Request, PendingCall)>,
+) {
+    while let Some((request, call)) = calls.recv().await {
+        let (sender, mut receiver) = unbounded_channel();
+        _ = sender.send(proto::CallRequest { call_id: 0, request: Some(request) });
+        // The calls have one timeout, so their IDs are in the order of their deadlines.
+        let (mut pending, mut call_id) = (BTreeMap::from([(0, call)]), 0);
+        let exchange_messages = async {
+            let requests = futures_util::stream::poll_fn(move |context| receiver.poll_recv(context));
+            let mut responses = client.stream_calls(requests).await?.into_inner();
+            let mut timer = tokio::time::interval(STREAM_TIMEOUT_INTERVAL);
+            loop {
+                tokio::select! {
+                    Some((request, call)) = calls.recv() => {
+                        call_id += 1;
+                        pending.insert(call_id, call);
+                        _ = sender.send(proto::CallRequest { call_id, request: Some(request) });
+                    }
+                    response = responses.message() => {
+                        let Some(proto::CallResponse { call_id, result: Some(result) }) = response? else {
+                            return Err(Status::internal("the stream has no further result"));
+                        };
+                        if let Some(call) = pending.remove(&call_id) {
+                            call.finish_call(convert_result(result), false);
+                        }
+                    }
+                    _ = timer.tick() => {
+                        let now = Instant::now();
+                        while let Some(entry) = pending.first_entry().filter(|entry| entry.get().deadline <= now) {
+                            entry.remove().fail_call(&Status::deadline_exceeded("timed out"));
+                        }
+                    }
+                }
             }
-            Operation::ListObjects(listing) => {
-                return Ok(Output::Page(convert_page(
-                    self.0.list_objects(build_listing(listing, timeout_ms)).await?.into_inner(),
-                )));
-            }
-            Operation::PutObject(put) => self.0.put_object(build_put(put, timeout_ms)).await?,
-            Operation::DeleteObject(DeleteObject { bucket, key, condition, request_id }) => {
-                let (request_id, if_version) =
-                    (request_id.map(String::from), find_required_version(condition));
-                let request = proto::DeleteObjectRequest {
-                    bucket,
-                    key,
-                    request_id,
-                    if_version,
-                    if_revision: None,
-                    if_latest_version: None,
-                    version: None,
-                    timeout_ms,
-                };
-                self.0.delete_object(request).await?
-            }
-            operation => unreachable!("supports_operation is false for {operation:?}"),
         };
-        let proto::Written { version, request_id, is_marker_deleted } = written.into_inner();
-        let request_id = request_id.try_into().map_err(Status::internal)?;
-        Ok(Output::Written(Written { version, request_id, is_marker_deleted }))
-    }
-}
-
-/// Returns `None` if `status` does not come from the server.
-fn find_error_code(status: &Status) -> Option<ErrorCode> {
-    serde_json::from_value(status.metadata().get("zonemeta-error-code")?.to_str().ok()?.into()).ok()
-}
-
-fn find_required_version(condition: Condition) -> Option<u64> {
-    if let Condition::IfVersion(version) = condition { Some(version) } else { None }
-}
-
-fn build_put(put: PutObject, timeout_ms: Option<u64>) -> proto::PutObjectRequest {
-    let convert_location = |Location { volume_id, blob_id, offset, length }| proto::Location {
-        volume_id,
-        blob_id: blob_id.0.into_vec(),
-        offset,
-        length,
-    };
-    proto::PutObjectRequest {
-        bucket: put.bucket,
-        key: put.key,
-        size: put.content.size,
-        checksum: put.content.checksum.0.into_vec(),
-        locations: put.content.locations.into_iter().map(convert_location).collect(),
-        metadata: put.content.metadata,
-        request_id: put.request_id.map(String::from),
-        if_version: find_required_version(put.condition),
-        if_revision: None,
-        if_absent: (put.condition == Condition::IfAbsent).then_some(true),
-        timeout_ms,
-    }
-}
-
-fn build_listing(listing: ListObjects, timeout_ms: Option<u64>) -> proto::ListObjectsRequest {
-    proto::ListObjectsRequest {
-        bucket: listing.bucket,
-        prefix: Some(listing.prefix),
-        delimiter: Some(listing.delimiter),
-        start_after: Some(listing.start_after),
-        max_keys: listing.max_keys.map(u64::from),
-        continuation_token: listing.continuation_token,
-        timeout_ms,
-    }
-}
-
-fn convert_time(time: Option<prost_types::Timestamp>) -> Timestamp {
-    Timestamp(time.map_or(0, |time| time.seconds as u64 * 1000 + time.nanos as u64 / 1_000_000))
-}
-
-fn convert_record(record: proto::Record) -> Record {
-    let proto::Record { version, revision, size, checksum, locations, metadata, modified_at, .. } = record;
-    let convert_location = |proto::Location { volume_id, blob_id, offset, length }| Location {
-        volume_id,
-        blob_id: blob_id[..].into(),
-        offset,
-        length,
-    };
-    let locations = locations.into_iter().map(convert_location).collect();
-    let content = ObjectContent { size, checksum: checksum[..].into(), locations, metadata };
-    Record { version, revision, modified_at: convert_time(modified_at), content }
-}
-
-fn convert_page(
-    proto::ObjectPage { objects, common_prefixes, next_continuation_token }: proto::ObjectPage,
-) -> Page {
-    let convert_summary =
-        |proto::ObjectSummary { key, version, size, checksum, modified_at }| ObjectSummary {
-            key,
-            version,
-            size,
-            checksum: checksum[..].into(),
-            modified_at: convert_time(modified_at),
-        };
-    Page {
-        objects: objects.into_iter().map(convert_summary).collect(),
-        common_prefixes,
-        next_continuation_token,
+        let Err::<std::convert::Infallible, Status>(status) = exchange_messages.await;
+        pending.into_values().for_each(|call| call.fail_call(&status));
     }
 }

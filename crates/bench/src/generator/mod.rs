@@ -3,6 +3,7 @@
 
 pub mod audit;
 mod grpc;
+mod grpc_messages;
 pub mod history;
 pub mod load;
 pub mod probes;
@@ -21,6 +22,7 @@ use zonemeta_protocol::{
 };
 
 use self::grpc::GrpcCaller;
+pub use self::grpc::GrpcTarget;
 use self::history::{HistoryRecorder, KeySample};
 use crate::dataset::Random;
 
@@ -45,7 +47,7 @@ pub struct WorkerState {
 pub struct CallerConfig {
     pub client: ClientConfig,
     /// If set, the scheduled load goes there. The other phases always use `client`.
-    pub grpc_address: Option<String>,
+    pub grpc: Option<GrpcTarget>,
 }
 
 /// Where workers record their history.
@@ -70,9 +72,7 @@ pub fn create_workers(
         let clients =
             configs.clone().map(|config| Client::new(config.client.clone())).collect::<Result<_, _>>()?;
         let grpc_callers = configs
-            .filter_map(|config| {
-                Some(GrpcCaller::new(config.grpc_address.clone()?, config.client.tls.clone()))
-            })
+            .filter_map(|config| Some(GrpcCaller::new(config.grpc.clone()?, config.client.tls.clone())))
             .collect::<Result<_>>()?;
         drop(context);
         let state = WorkerState {

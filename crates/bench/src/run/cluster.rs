@@ -84,7 +84,7 @@ impl<'a> Cluster<'a> {
             let mut client = ClientConfig { zone, ..self.config.clone() };
             let proxy = self.proxies.iter().cycle().nth(index);
             client.core.endpoints = proxy.map_or(client.core.endpoints, |proxy| vec![proxy.address.clone()]);
-            CallerConfig { client, grpc_address: proxy.and_then(|proxy| proxy.grpc_address.clone()) }
+            CallerConfig { client, grpc: proxy.and_then(|proxy| proxy.grpc.clone()) }
         };
         (0..client_count).map(build_config).collect()
     }

@@ -13,6 +13,7 @@ use zonemeta_client::ClientConfig;
 use zonemeta_testbed::{Testbed, TestbedSettings, set_thread_affinity};
 
 use crate::arguments::ProxyArguments;
+use crate::generator::GrpcTarget;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const HOST: &str = "127.0.0.1";
@@ -20,7 +21,7 @@ const HOST: &str = "127.0.0.1";
 pub struct Proxy {
     pub address: String,
     /// Set if the scheduled load uses gRPC.
-    pub grpc_address: Option<String>,
+    pub grpc: Option<GrpcTarget>,
     /// `None` for a proxy that the run did not start.
     process: Option<Child>,
 }
@@ -55,7 +56,7 @@ pub fn start_proxies(
         command.stderr(File::create(
             settings.output_directory.join(format!("proxy-{}.log", proxies.len() + 1)),
         )?);
-        proxies.push(Proxy::spawn_process(command, arguments.grpc)?);
+        proxies.push(Proxy::spawn_process(command, arguments)?);
     }
     set_thread_affinity(generator_cores)?;
     proxies.iter_mut().try_for_each(Proxy::wait_for_listener)?;
@@ -74,10 +75,10 @@ fn generate_credentials(program: &Path, output_directory: &Path) -> Result<Strin
 
 impl Proxy {
     pub fn from_address(address: String) -> Proxy {
-        Proxy { address, grpc_address: None, process: None }
+        Proxy { address, grpc: None, process: None }
     }
 
-    fn spawn_process(mut command: Command, has_grpc: bool) -> Result<Proxy> {
+    fn spawn_process(mut command: Command, arguments: &ProxyArguments) -> Result<Proxy> {
         let listeners = (TcpListener::bind((HOST, 0))?, TcpListener::bind((HOST, 0))?);
         let (address, http_address) =
             (listeners.0.local_addr()?.to_string(), listeners.1.local_addr()?.to_string());
@@ -85,7 +86,10 @@ impl Proxy {
         command.args(["--listen-address", &address, "--http-address", &http_address]);
         // SAFETY: the closure makes one system call, and neither allocates nor locks.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        Ok(Proxy { address, grpc_address: has_grpc.then_some(http_address), process: Some(command.spawn()?) })
+        let grpc = arguments
+            .grpc
+            .then_some(GrpcTarget { address: http_address, is_streaming: arguments.stream_calls });
+        Ok(Proxy { address, grpc, process: Some(command.spawn()?) })
     }
 
     fn wait_for_listener(&mut self) -> Result<()> {

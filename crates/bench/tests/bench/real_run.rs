@@ -78,7 +78,9 @@ fn send_checked_load_through_proxy_with_each_protocol() {
     let directory = tempfile::tempdir().unwrap();
     let workload = edit_workload(&[], "[[faults]]\nat_s = 1\nzone = 0\naction = \"kill\"\n");
     std::fs::write(directory.path().join("workload.toml"), workload).unwrap();
-    for (name, protocol_flags) in [("native", ""), ("grpc", "--grpc --tls")] {
+    for (name, protocol_flags) in
+        [("native", ""), ("grpc", "--grpc --tls"), ("stream", "--grpc --stream-calls --tls")]
+    {
         let base_port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
         let flags = format!(
             "run workload.toml --nodes 3 --ops-per-node 200 --duration-s 6 --proxies 1 {protocol_flags} \

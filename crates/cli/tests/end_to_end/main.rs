@@ -16,6 +16,7 @@ mod epochs;
 mod faults;
 mod foreign_clusters;
 mod grpc;
+mod grpc_stream;
 mod holds;
 mod http;
 mod http_backlog;

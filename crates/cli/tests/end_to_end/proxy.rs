@@ -267,6 +267,17 @@ fn give_caller_the_lower_of_its_own_role_and_that_of_proxy() {
         let body = run_command(command.arg(format!("https://{}/v1/delete_object", proxy.http_address)))
             .expect_json();
         assert_eq!(body["error"]["code"], expected_code, "{body}");
+
+        // One `CallRequest` with `delete_object`.
+        let message_path = directory.path().join("message");
+        std::fs::write(&message_path, b"\0\0\0\0\x0f\x2a\x0d\x0a\x06photos\x12\x03key").unwrap();
+        let mut command = build_command("curl");
+        command.current_dir(directory.path().join(credentials)).args(CURL_CREDENTIALS);
+        command.args(["--silent", "--noproxy", "*", "--http2", "--data-binary", "@../message"]);
+        let output =
+            command.arg(format!("https://{}/zonemeta.v1.Metadata/StreamCalls", proxy.http_address)).output();
+        let response = String::from_utf8_lossy(&output.unwrap().stdout).into_owned();
+        assert!(response.contains(expected_code.as_str().unwrap_or(":photos/key")), "{response:?}");
     }
 }
 

@@ -1,8 +1,10 @@
 //! The gRPC interface. Its messages convert into the requests of the JSON interface, which share the rest.
 
 mod convert;
+mod message_reader;
 mod size_limit;
 mod status;
+mod stream;
 mod unary;
 mod unknown_fields;
 
@@ -14,9 +16,12 @@ pub mod proto {
 use std::time::Duration;
 
 use axum::Router;
+use prost::Message;
+use prost_types::{FileDescriptorProto, FileDescriptorSet};
 use tonic_health::ServingStatus;
 
 pub(crate) use self::convert::{Convert, convert_fields, convert_timestamp, convert_values};
+pub use self::stream::StreamHost;
 pub use self::unary::{MetadataService, ResponseFuture};
 pub(crate) use self::unary::{Method, decode_call, encode_message};
 use crate::operations::iter_endpoints;
@@ -64,21 +69,23 @@ pub(crate) fn build_router(is_ready: impl Fn() -> bool + Send + 'static) -> Rout
         )
 }
 
+fn load_service_file() -> FileDescriptorProto {
+    let files = FileDescriptorSet::decode(DESCRIPTORS).expect("the descriptors are valid").file;
+    files.into_iter().find(|file| !file.service.is_empty()).expect("one file has the service")
+}
+
 fn find_method(name: &str) -> Option<&'static Method> {
     iter_endpoints().filter_map(|endpoint| endpoint.method.as_ref()).find(|method| method.name == name)
 }
 
 #[cfg(test)]
 mod tests {
-    use prost::Message;
-
     use super::*;
 
     #[test]
     fn define_every_method_of_proto_file() {
-        let files = prost_types::FileDescriptorSet::decode(DESCRIPTORS).unwrap().file;
-        let service = files.iter().find_map(|file| file.service.first()).unwrap();
-        for method in &service.method {
+        for method in load_service_file().service[0].method.iter().filter(|method| !method.client_streaming())
+        {
             assert!(find_method(method.name()).is_some(), "{}", method.name());
         }
     }

@@ -13,6 +13,9 @@ const MAX_FIELD_COUNT: usize = 2 * MAX_LOCATION_COUNT;
 const MAX_BATCH_FIELD_COUNT: usize = 200_000;
 
 pub(super) fn validate_field_counts(message: &[u8], is_batch: bool) -> Result<(), Error> {
+    if message.len() <= MAX_FIELD_COUNT {
+        return Ok(());
+    }
     let validate_count = |fields: &mut dyn Iterator<Item = (u32, &[u8])>, limit| match fields.nth(limit) {
         Some(_) => {
             Err(Error::invalid_argument(format!("request has more than {limit} fields and list elements")))
@@ -26,13 +29,23 @@ pub(super) fn validate_field_counts(message: &[u8], is_batch: bool) -> Result<()
     )
 }
 
+/// Returns the size of the message that follows.
+pub(super) fn parse_frame_header(header: [u8; FRAME_HEADER_BYTES]) -> Result<usize, Error> {
+    match header {
+        [0, length @ ..] => Ok(u32::from_be_bytes(length) as usize),
+        [flag, ..] => {
+            Err(Error::invalid_argument(format!("a message has the compression flag {flag}; expected 0")))
+        }
+    }
+}
+
 /// Returns the message of a request's whole body.
 pub(super) fn get_single_message(frame: &[u8]) -> Result<&[u8], Error> {
-    let Some((&[0, length @ ..], message)) = frame.split_first_chunk::<FRAME_HEADER_BYTES>() else {
-        return Err(Error::invalid_argument("request lacks the header of an uncompressed message"));
+    let Some((&header, message)) = frame.split_first_chunk() else {
+        return Err(Error::invalid_argument("request lacks the header of a message"));
     };
-    let (declared_bytes, body_bytes) = (u32::from_be_bytes(length), message.len());
-    if body_bytes != declared_bytes as usize {
+    let (declared_bytes, body_bytes) = (parse_frame_header(header)?, message.len());
+    if body_bytes != declared_bytes {
         return Err(Error::invalid_argument(format!(
             "request has {body_bytes} bytes after its header; expected one message of {declared_bytes} bytes"
         )));
@@ -40,17 +53,38 @@ pub(super) fn get_single_message(frame: &[u8]) -> Result<&[u8], Error> {
     Ok(message)
 }
 
-/// Yields the number of each field, and its content if it is length-delimited. Ends where the decoder would fail.
-pub(super) fn iter_fields(mut message: &[u8]) -> impl Iterator<Item = (u32, &[u8])> {
-    std::iter::from_fn(move || match decode_key(&mut message).ok()? {
-        (tag, WireType::LengthDelimited) => {
-            let length = decode_varint(&mut message).ok()?;
-            Some((tag, message.split_off(..usize::try_from(length).ok()?)?))
-        }
-        (tag, wire_type) => {
-            skip_field(wire_type, tag, &mut message, DecodeContext::default()).ok().map(|()| (tag, &[][..]))
-        }
-    })
+/// Yields the number of each field, and its encoded value without a length. Ends where the decoder would fail.
+pub(super) fn iter_fields(message: &[u8]) -> Fields<'_> {
+    Fields(message)
+}
+
+pub(super) struct Fields<'a>(&'a [u8]);
+
+impl Fields<'_> {
+    /// Stays false after a malformed field.
+    pub fn is_at_end(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl<'a> Iterator for Fields<'a> {
+    type Item = (u32, &'a [u8]);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        // The decoder would allocate an error.
+        let mut rest = Some(self.0).filter(|rest| !rest.is_empty())?;
+        let (tag, wire_type) = decode_key(&mut rest).ok()?;
+        let length = if wire_type == WireType::LengthDelimited {
+            usize::try_from(decode_varint(&mut rest).ok()?).ok()?
+        } else {
+            let mut end = rest;
+            skip_field(wire_type, tag, &mut end, DecodeContext::default()).ok()?;
+            rest.len() - end.len()
+        };
+        let value = rest.split_off(..length)?;
+        self.0 = rest;
+        Some((tag, value))
+    }
 }
 
 #[cfg(test)]

@@ -36,6 +36,14 @@ pub(crate) struct Method {
     pub encode_response: fn(SuccessBody) -> Result<Vec<u8>, Error>,
 }
 
+impl Method {
+    pub fn parse_call(&self, message: &[u8]) -> Result<TimedCall, Error> {
+        validate_field_counts(message, self.name.starts_with("Batch"))?;
+        reject_unknown_fields(self.name, message)?;
+        (self.decode_request)(message)
+    }
+}
+
 /// A call and its timeout.
 type TimedCall = (Call, Duration);
 
@@ -52,11 +60,14 @@ impl MetadataService {
 
     /// Thousands of these futures wait at once, so each holds neither the headers nor the request.
     pub fn serve_request(self, connection: &Arc<Connection>, request: Request) -> ResponseFuture {
-        let (method, connection) = (self.admit_request(connection, &request), connection.clone());
-        let body = request.into_body();
+        let method = self.admit_request(connection, &request).and_then(|()| {
+            let name = Self::find_method_name(request.uri().path()).unwrap_or_default();
+            find_method(name).ok_or_else(|| Status::unimplemented("unknown method").into_http())
+        });
+        let (connection, body) = (connection.clone(), request.into_body());
         match method {
-            Ok((method, is_batch)) => Box::pin(async move {
-                let result = serve_method(connection, method, is_batch, body).await;
+            Ok(method) => Box::pin(async move {
+                let result = serve_method(connection, method, body).await;
                 Ok(result.unwrap_or_else(|error| build_status(error).into_http()))
             }),
             Err(response) => Box::pin(async move {
@@ -66,33 +77,29 @@ impl MetadataService {
         }
     }
 
-    /// Returns the method, and whether it is a batch.
-    fn admit_request(
+    pub(super) fn admit_request(
         self,
         connection: &Connection,
         request: &Request,
-    ) -> Result<(&'static Method, bool), Response<()>> {
+    ) -> Result<(), Response<()>> {
         static OVERLOAD: LazyLock<Response<()>> =
             LazyLock::new(|| build_status(build_overload_error()).into_http());
         if !(connection.is_admitted)() {
             return Err(OVERLOAD.clone());
         }
         check_origin(request, self.is_loopback).map_err(|error| build_status(error).into_http())?;
-        let name = Self::find_method_name(request.uri().path()).unwrap_or_default();
-        let method = find_method(name).ok_or_else(|| Status::unimplemented("unknown method").into_http())?;
         if request.headers().get("grpc-encoding").is_some_and(|encoding| encoding != "identity") {
             return Err(
                 Status::unimplemented("grpc-encoding is not supported; expected identity").into_http()
             );
         }
-        Ok((method, name.starts_with("Batch")))
+        Ok(())
     }
 }
 
 async fn serve_method(
     connection: Arc<Connection>,
     method: &'static Method,
-    is_batch: bool,
     body: Body,
 ) -> Result<Response, Error> {
     let BufferedBody { bytes, reservation: _reservation, permit } = get_budgets()
@@ -100,12 +107,7 @@ async fn serve_method(
         .read_body(&connection.caller, body)
         .await
         .map_err(|failure| failure.error)?;
-    let parse_call = |frame: &[u8]| {
-        let message = get_single_message(frame)?;
-        validate_field_counts(message, is_batch)?;
-        reject_unknown_fields(method.name, message)?;
-        (method.decode_request)(message)
-    };
+    let parse_call = |frame: &[u8]| method.parse_call(get_single_message(frame)?);
     let body = serve_call(&connection, bytes, parse_call, method.encode_response).await?;
     let mut response = Response::new(get_budgets().response_budget.admit_response(
         connection,
@@ -117,7 +119,7 @@ async fn serve_method(
     Ok(response)
 }
 
-fn build_trailers() -> HeaderMap {
+pub(super) fn build_trailers() -> HeaderMap {
     HeaderMap::from_iter([(Status::GRPC_STATUS, const { HeaderValue::from_static("0") })])
 }
 

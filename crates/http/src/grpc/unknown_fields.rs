@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-use prost::Message;
-use prost_types::{FileDescriptorProto, FileDescriptorSet};
+use prost_types::FileDescriptorProto;
 use zonemeta_protocol::Error;
 
-use super::DESCRIPTORS;
+use super::load_service_file;
 use super::size_limit::iter_fields;
 
 struct MessageSchema {
@@ -40,8 +39,7 @@ impl MessageSchema {
 
 pub(super) fn reject_unknown_fields(method_name: &str, request: &[u8]) -> Result<(), Error> {
     static REQUEST_SCHEMAS: LazyLock<BTreeMap<String, MessageSchema>> = LazyLock::new(|| {
-        let files = FileDescriptorSet::decode(DESCRIPTORS).expect("the descriptors are valid").file;
-        let file = files.iter().find(|file| !file.service.is_empty()).expect("one file has the service");
+        let file = &load_service_file();
         BTreeMap::from_iter(file.service[0].method.iter().map(|method| {
             let schema = MessageSchema::from_type_name(file, method.input_type());
             (method.name().to_owned(), schema.expect("the service's file defines every request"))
@@ -52,6 +50,7 @@ pub(super) fn reject_unknown_fields(method_name: &str, request: &[u8]) -> Result
 
 #[cfg(test)]
 mod tests {
+    use prost::Message;
     use prost::encoding::{bytes, uint64};
 
     use super::*;

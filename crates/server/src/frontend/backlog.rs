@@ -18,6 +18,7 @@ const PERIOD_COUNT: usize = 3;
 #[derive(Clone, Copy)]
 pub(crate) enum RequestWeight {
     Native = 1,
+    Streamed = 2,
     Http = 4,
 }
 

@@ -14,6 +14,7 @@ use axum::routing::get;
 use axum::{Router, middleware};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryFutureExt};
+use hyper::rt::Executor;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -22,7 +23,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 use zonemeta_client::Client;
-use zonemeta_http::{Connection, MetadataService, ResponseFuture};
+use zonemeta_http::{Connection, MetadataService, ResponseFuture, StreamHost};
 use zonemeta_transport::{Stream, accept_stream};
 
 use super::chunked_stream::ChunkedStream;
@@ -72,6 +73,21 @@ pub(crate) trait Monitored: Send + Sync {
     fn is_ready(&self) -> bool;
     fn is_live(&self) -> bool;
     fn encode_metrics(&self) -> String;
+}
+
+struct StreamAdmission {
+    requests: Counter,
+}
+
+impl StreamHost for StreamAdmission {
+    fn admit_call(&self) -> bool {
+        self.requests.inc();
+        load::admit_request(RequestWeight::Streamed)
+    }
+
+    fn count_rejection(&self) {
+        HTTP_REJECTIONS.inc();
+    }
 }
 
 impl Frontend {
@@ -127,22 +143,28 @@ impl Frontend {
             || load::admit_request(RequestWeight::Http),
         ));
         let router = TowerToHyperService::new(router);
+        let stream = ChunkedStream::new(stream.read_half, stream.write_half);
         let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
             self.settings.http_requests.inc();
-            let response: ResponseFuture =
-                if MetadataService::find_method_name(request.uri().path()).is_some() {
-                    grpc.serve_request(&connection, request.map(Body::new))
-                } else {
+            let response: ResponseFuture = match MetadataService::find_method_name(request.uri().path()) {
+                Some(MetadataService::STREAM_METHOD_NAME) if request.version() == hyper::Version::HTTP_2 => {
+                    let host = StreamAdmission { requests: self.settings.http_requests.clone() };
+                    let (response, serving) = grpc.open_stream(&connection, request.map(Body::new), host);
+                    stream.execute(serving);
+                    Box::pin(std::future::ready(Ok(response)))
+                }
+                Some(_) => grpc.serve_request(&connection, request.map(Body::new)),
+                None => {
                     request.extensions_mut().insert(connection.clone());
                     Box::pin(router.call(request))
-                };
+                }
+            };
             response.inspect_ok(|response| {
                 if zonemeta_http::is_retry_later(response) {
                     HTTP_REJECTIONS.inc();
                 }
             })
         });
-        let stream = ChunkedStream::new(stream.read_half, stream.write_half);
         let builder = configure_connection(stream.clone());
         let serving = async {
             let mut serving = pin!(builder.serve_connection(TokioIo::new(stream.clone()), service));
@@ -153,6 +175,7 @@ impl Frontend {
                 result = &mut serving => return result,
                 _ = closing.next() => serving.as_mut().graceful_shutdown(),
             }
+            connection.close_streams();
             serving.await
         };
         let send_timeout = connection.wait_for_send_timeout(zonemeta_http::are_budgets_short, || {
