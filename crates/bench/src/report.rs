@@ -64,6 +64,8 @@ pub struct Report {
     pub traffic: TrafficRatios,
     #[serde(skip_deserializing)]
     pub generator: GeneratorReport,
+    #[serde(skip_deserializing)]
+    pub collector: Option<crate::run::CollectorReport>,
     pub verification: VerificationReport,
     /// CPU time and disk counters cover the schedule only.
     #[serde(skip_deserializing)]

@@ -42,7 +42,11 @@ struct GroupState {
 enum ObjectChoice {
     Uniform(Range<u64>),
     NewestFirst { indexes: Range<u64>, exponent: f64 },
+    Scattered { candidates: Range<u64>, preload_count: u64, exponent: f64 },
 }
+
+/// A prime above every object count, so that multiplying by it permutes the remainders of any count.
+const SCATTER_MULTIPLIER: u128 = 0x9E37_79B9_7F4A_7C55;
 
 /// Yields operations in order of time, in constant memory.
 pub struct Schedule {
@@ -144,13 +148,20 @@ impl GroupState {
         let choice = match self.popularity {
             Popularity::Zipf { exponent } => ObjectChoice::NewestFirst { indexes: preloaded, exponent },
             Popularity::Latest { exponent } => ObjectChoice::NewestFirst { indexes: candidates, exponent },
+            Popularity::Scattered { exponent } if self.preload_count > 0 => {
+                ObjectChoice::Scattered { candidates, preload_count: self.preload_count, exponent }
+            }
             Popularity::HotSet { keys_per_node, probability } if random.random_bool(probability) => {
                 let start = preloaded.end.saturating_sub(scale_quantity(keys_per_node, node_count));
                 ObjectChoice::Uniform(start.max(preloaded.start)..preloaded.end)
             }
-            Popularity::Uniform {} | Popularity::HotSet { .. } => ObjectChoice::Uniform(candidates),
+            Popularity::Uniform {} | Popularity::Scattered { .. } | Popularity::HotSet { .. } => {
+                ObjectChoice::Uniform(candidates)
+            }
         };
-        let (ObjectChoice::Uniform(indexes) | ObjectChoice::NewestFirst { indexes, .. }) = &choice;
+        let (ObjectChoice::Uniform(indexes)
+        | ObjectChoice::NewestFirst { indexes, .. }
+        | ObjectChoice::Scattered { candidates: indexes, .. }) = &choice;
         (!indexes.is_empty()).then_some(choice)
     }
 }
@@ -164,12 +175,21 @@ impl ObjectChoice {
         match self {
             ObjectChoice::Uniform(indexes) => random.random_range(indexes),
             ObjectChoice::NewestFirst { indexes, exponent } => {
-                let count = indexes.end - indexes.start;
-                let ranks = Zipf::new(count as f64, exponent).expect("the exponent is validated");
-                indexes.end - (random.sample(ranks) as u64).min(count)
+                indexes.end - draw_rank(indexes.end - indexes.start, exponent, random)
+            }
+            ObjectChoice::Scattered { candidates, preload_count, exponent } => {
+                let rank = u128::from(draw_rank(preload_count, exponent, random));
+                let index = (rank * SCATTER_MULTIPLIER % u128::from(preload_count)) as u64;
+                if candidates.contains(&index) { index } else { random.random_range(candidates) }
             }
         }
     }
+}
+
+/// Returns a rank from 1 to `count`.
+fn draw_rank(count: u64, exponent: f64, random: &mut Random) -> u64 {
+    let ranks = Zipf::new(count as f64, exponent).expect("the exponent is validated");
+    (random.sample(ranks) as u64).min(count)
 }
 
 /// Returns the intervals between phase boundaries, last first.

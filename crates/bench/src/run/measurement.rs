@@ -8,6 +8,7 @@ use zonemeta_protocol::ClusterStatus;
 use zonemeta_testbed::{DiskStatistics, Fault, FaultEvent, NodeStatistics};
 
 use super::Run;
+use super::collector::collect_garbage;
 use super::monitor::{Monitor, Usage};
 use super::placement::PlacementObserver;
 use super::resizing::execute_resizes;
@@ -55,7 +56,7 @@ impl Run<'_> {
             probe_targets: &probe_targets,
             initial_status,
         };
-        let (summaries, probe_log, (usage, placement, resizes)) = std::thread::scope(|scope| {
+        let (summaries, probe_log, (usage, placement, resizes, collector)) = std::thread::scope(|scope| {
             let load = scope.spawn(|| {
                 let phase = async |worker: &mut WorkerState| {
                     // A kernel may pack threads that sleep often onto one core, which delays the schedule.
@@ -74,7 +75,8 @@ impl Run<'_> {
                 tokio::join!(
                     monitor.observe_schedule(&context),
                     observer.observe_shards(origin, workload.duration_s),
-                    execute_resizes(self.cluster, self.plan, origin)
+                    execute_resizes(self.cluster, self.plan, origin),
+                    collect_garbage(&self.cluster.client, &context)
                 )
             });
             (join_thread(load), join_thread(probes), observations)
@@ -90,6 +92,7 @@ impl Run<'_> {
         report.shard_outages = probe_log.list_shard_outages(workload.duration_s);
         report.longest_sent_outage_s = probe_log.find_longest_sent_outage_s(workload.duration_s);
         report.placement = placement;
+        report.collector = collector;
         report.resizes = resizes.context("a resize failed")?;
         report.probed_shard_count = self.probe_keys.current.len();
         report.unprobed_shard_count = self.probe_keys.unprobed_shard_count;

@@ -2,6 +2,7 @@
 
 mod buckets;
 mod cluster;
+mod collector;
 mod measurement;
 mod metrics;
 mod monitor;
@@ -26,6 +27,7 @@ use zonemeta_testbed::{Namespaces, Testbed, TestbedSettings};
 use zonemeta_transport::TlsFiles;
 
 use self::cluster::Cluster;
+pub use self::collector::CollectorReport;
 pub use self::metrics::MetricSample;
 pub use self::placement::PlacementSample;
 pub use self::resizing::ResizeReport;

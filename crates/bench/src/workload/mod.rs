@@ -32,6 +32,15 @@ pub struct Workload {
     #[serde(default)]
     pub resizes: Vec<Resize>,
     pub cluster: Option<ClusterSettings>,
+    pub collector: Option<Collector>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Collector {
+    /// The time for one pass over all buckets.
+    pub interval_s: f64,
+    pub min_age_s: f64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -97,6 +106,7 @@ pub enum Popularity {
     Uniform {},
     Zipf { exponent: f64 },
     Latest { exponent: f64 },
+    Scattered { exponent: f64 },
     HotSet { keys_per_node: f64, probability: f64 },
 }
 

@@ -55,6 +55,10 @@ impl Workload {
             validate_bounds(&format!("faults[{index}].at_s"), fault.at_s, 0.0, self.duration_s)?;
         }
         self.cluster.map(|settings| settings.validate()).transpose().context("cluster")?;
+        if let Some(collector) = self.collector {
+            validate_bounds("collector.interval_s", collector.interval_s, 0.1, MAX_DURATION_S)?;
+            validate_bounds("collector.min_age_s", collector.min_age_s, 0.0, MAX_DURATION_S)?;
+        }
         self.validate_resizes()?;
         if self.faults.is_empty() {
             // The testbed's limit on the node count does not apply to an existing cluster.
@@ -154,7 +158,9 @@ fn validate_key_template(group: &Group, node_count: usize) -> Result<()> {
 fn validate_popularity(popularity: Popularity) -> Result<()> {
     match popularity {
         Popularity::Uniform {} => Ok(()),
-        Popularity::Zipf { exponent } | Popularity::Latest { exponent } => {
+        Popularity::Zipf { exponent }
+        | Popularity::Latest { exponent }
+        | Popularity::Scattered { exponent } => {
             validate_bounds("popularity.exponent", exponent, 0.0, MAX_EXPONENT)
         }
         Popularity::HotSet { keys_per_node, probability } => {

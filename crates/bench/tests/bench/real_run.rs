@@ -34,7 +34,10 @@ pub fn inject_uncommitted_read(history_directory: &Path) {
 #[test]
 fn run_workload_through_zone_loss_and_check_history() {
     let directory = tempfile::tempdir().unwrap();
-    let workload = edit_workload(&[], "[[faults]]\nat_s = 1\nzone = 0\naction = \"kill\"\n");
+    let workload = edit_workload(
+        &[],
+        "[collector]\ninterval_s = 1\nmin_age_s = 0\n[[faults]]\nat_s = 1\nzone = 0\naction = \"kill\"\n",
+    );
     std::fs::write(directory.path().join("workload.toml"), workload).unwrap();
     // Without root the nodes share the machine's network namespace.
     let base_port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port().to_string();
@@ -49,6 +52,7 @@ fn run_workload_through_zone_loss_and_check_history() {
     assert_eq!(report["overridden"], serde_json::json!(["duration_s", "ops_per_node"]));
     assert_eq!((&report["server_cores"], &report["faults"][0]["action"]), (&3.into(), &"kill".into()));
     assert_eq!(report["windows"].as_array().unwrap().len(), 2);
+    assert!(report["collector"]["acknowledged_count"].as_u64() > Some(0), "{}", report["collector"]);
     let sum_rows = |field: &str, operation: Option<&str>| -> u64 {
         let rows = report["seconds"].as_array().unwrap().iter();
         rows.filter(|row| operation.is_none_or(|name| row["operation"] == name))

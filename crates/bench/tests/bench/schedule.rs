@@ -131,6 +131,22 @@ fn draw_zipf_over_preloaded_objects() {
 }
 
 #[test]
+fn scatter_popular_objects_over_all_ages() {
+    let (_, operations) = build_schedule(&[("\"latest\"", "\"scattered\""), ("expire = 1, ", "")], "");
+    let mut get_counts = [0; 1000];
+    let gets = operations.iter().filter(|operation| operation.kind == OperationKind::Get);
+    gets.clone().for_each(|operation| get_counts[operation.object_index as usize] += 1);
+    let mut ranked_indexes = Vec::from_iter(0..get_counts.len());
+    ranked_indexes.sort_by_key(|&index| std::cmp::Reverse(get_counts[index]));
+    for rank in [1, 2, 10] {
+        let expected = gets.clone().count() as f64 / rank as f64 / compute_harmonic_number(1000);
+        assert_count_near(get_counts[ranked_indexes[rank - 1]], expected);
+    }
+    let age_deciles = BTreeSet::from_iter(ranked_indexes[..40].iter().map(|index| index / 100));
+    assert_eq!(age_deciles.len(), 10);
+}
+
+#[test]
 fn draw_hot_set_from_newest_preloaded_objects() {
     let (_, mut operations) = build_schedule(&[], "");
     operations.retain(|operation| operation.group_index == 1);

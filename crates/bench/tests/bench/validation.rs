@@ -71,6 +71,7 @@ fn reject_invalid_phases_faults_and_node_counts() {
         ("[[phases]]\nstart_s = 2\nend_s = 1\nmultiplier = 2\n".to_owned(), "phases[0]: end_s is 1.0"),
         ("[[phases]]\nstart_s = 1\nend_s = 2\nmultiplier = 2\ngroup = \"x\"\n".to_owned(), "group is \"x\""),
         (fault.replace("at_s = 1", "at_s = 11"), "faults[0].at_s is 11.0"),
+        ("[collector]\ninterval_s = 0\nmin_age_s = 1\n".to_owned(), "collector.interval_s is 0.0"),
         (fault.repeat(2), "overlap"),
     ] {
         assert_rejected(&edit_workload(&[], &suffix), 3, expected);
