@@ -74,7 +74,7 @@ A loop of such writes to `/dev/shm` took 0.4 µs each. Throughput was not compar
 - **A replica's entry can simply be replaced.** The parent of a missed split became current first, and its narrower range no longer covered the child.
 - **Renewing suspensions each second is enough.** Two survivors that rebooted one after the other waited. An arbiter's restart now renews them at once.
 
-Two overlapping restarts can still wait: the only voucher restarts while the other node is down and the zone is lost, or a voter and the standby in its zone restart together while both other voters are down.
+Two overlapping restarts can still wait: a voter and the standby in its zone restart together while both other voters are down.
 
 ## Review
 

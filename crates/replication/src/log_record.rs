@@ -6,6 +6,7 @@ use zonemeta_liveness::{StoredSuspensions, SuspensionKey, WitnessList};
 use zonemeta_protocol::{NodeId, PositionRange, ShardId};
 
 use crate::ReplicaId;
+use crate::rollback::CoveredReplica;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct EntryId {
@@ -67,6 +68,8 @@ pub enum LogRecord {
     CompleteVoters(Vec<CompleteVoter>),
     /// Replaces the previous record of this kind. Requires [`zonemeta_protocol::Feature::RecoveryFences`].
     RecoveryFences(zonemeta_protocol::codec::Tagged<zonemeta_protocol::RecoveryFences>),
+    /// Like `Coverage`. Requires [`zonemeta_protocol::Feature::BootMarker`].
+    CoverageWithOrigins(SuspensionKey, Vec<((ShardId, ReplicaId), CoveredReplica)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ use crate::log_record::{
 use crate::log_store::LogStore;
 use crate::membership::Membership;
 use crate::replica_rows::{self, AppliedState, ReplicaHeader};
+use crate::rollback::CoveredReplica;
 use crate::standby::{Standby, StandbyHeader};
 use crate::{CoveredReplicas, RangeClaims, Replica, ReplicaContext, ReplicaId, ReplicaTombstones};
 
@@ -136,7 +137,12 @@ impl LogReplay {
                 LogRecord::CompleteVoters(voters) => self.complete_voters.extend(voters),
                 LogRecord::Probe => {}
                 LogRecord::Suspensions(suspensions) => self.suspensions = suspensions,
-                LogRecord::Coverage(key, replicas) => self.coverage.entry(key).or_default().extend(replicas),
+                LogRecord::Coverage(key, ranges) => {
+                    let entries =
+                        ranges.into_iter().map(|(id, range)| (id, CoveredReplica { range, origin: None }));
+                    self.coverage.add_replicas(key, entries);
+                }
+                LogRecord::CoverageWithOrigins(key, entries) => self.coverage.add_replicas(key, entries),
             }
         }
         Ok(())

@@ -7,7 +7,7 @@ use zonemeta_protocol::NodeId;
 use crate::harness::*;
 use crate::moves::start_move;
 use crate::standbys::{Outage, assert_writable_within, start_with_standbys, wait_for_standbys};
-use crate::waits::{assert_wait_until_waiver, power_off_nodes, start_six_nodes};
+use crate::waits::{power_off_nodes, start_six_nodes};
 use crate::zone_rollbacks::assert_wait_for_partner;
 
 fn restart_processes(cluster: &mut Cluster, node_ids: &[NodeId], downtime: Duration) {
@@ -53,9 +53,9 @@ fn serve_after_all_surviving_processes_restart_repeatedly() {
     }
 }
 
-/// The third voter loses the state that the lost one had delegated, and no voter can vouch for its own directory.
+/// The third voter loses the state that the lost one had delegated. Its check lasts until both vouch for each other.
 #[test]
-fn wait_when_third_process_restarts_before_stopped_one_returns() {
+fn serve_when_third_process_restarts_before_stopped_one_returns() {
     let (mut cluster, [lost, stopped, third], spares) = start_six_nodes();
     cluster[stopped].kill_process();
     cluster.run_for(4 * SECOND);
@@ -64,7 +64,7 @@ fn wait_when_third_process_restarts_before_stopped_one_returns() {
     restart_processes(&mut cluster, &[third], SECOND);
     cluster.run_for(2 * SECOND);
     cluster[stopped].power_on();
-    assert_wait_until_waiver(&mut cluster, vec![lost]);
+    assert_writable_within(&mut cluster, 2 * SECOND, 2);
 }
 
 #[test]

@@ -118,7 +118,7 @@ fn wait_only_if_survivors_lose_power_together_during_zone_outage() {
         cluster[leader].power_off();
         cluster.run_for(SUSPENSION_DELAY);
         cluster.split_shard();
-        // On six nodes, a majority of the arbiters outlives both voters.
+        // On six nodes, the arbiters outlive both voters, but no member has seen the starts of either.
         let both_voters = (node_count == 6).then(|| vec![successor, third]);
         for (value, node_ids) in (1..).zip([vec![successor], vec![third]].into_iter().chain(both_voters)) {
             cluster.put_value(SHARD, LOWER_KEY, value);
@@ -127,6 +127,10 @@ fn wait_only_if_survivors_lose_power_together_during_zone_outage() {
             node_ids.iter().for_each(|&node_id| cluster[node_id].power_off());
             cluster.run_for(SUSPENSION_DELAY);
             node_ids.iter().for_each(|&node_id| cluster[node_id].power_on());
+            if node_ids.len() == 2 {
+                assert_wait_until_waiver(&mut cluster, vec![leader]);
+                cluster.run_for(SUSPENSION_DELAY);
+            }
             let is_serving = |c: &Cluster| c.find_leader(SHARD).and(c.find_leader(CHILD)).is_some();
             assert!(cluster.wait_until("both shards serve", is_serving) < 1500 * MILLISECOND);
             cluster.assert_acknowledged_values();

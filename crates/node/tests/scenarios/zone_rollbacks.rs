@@ -5,15 +5,20 @@ use zonemeta_protocol::{MIN_WIRE_VERSION, NodeId, WIRE_VERSION};
 use crate::harness::*;
 use crate::moves::move_to_new_node;
 use crate::standbys::{list_standbys, wait_for_standbys};
-use crate::waits::list_awaited_nodes;
+use crate::waits::{list_awaited_nodes, start_six_nodes};
 
-/// Requires a wait that names `partner`, and that the return of `partner` ends it without a loss.
 #[track_caller]
-pub fn assert_wait_for_partner(cluster: &mut Cluster, partner: NodeId) {
+fn assert_partner_is_awaited(cluster: &mut Cluster, partner: NodeId) {
     cluster.run_for(8 * SECOND);
     assert_eq!(cluster.find_leader(SHARD), None, "the shard elected a leader without the write");
     let awaited_ids = list_awaited_nodes(cluster, SHARD);
     assert!(awaited_ids.contains(&partner), "awaited_ids={awaited_ids:?}; expected {partner} among them");
+}
+
+/// Requires a wait that names `partner`, and that the return of `partner` ends it without a loss.
+#[track_caller]
+pub fn assert_wait_for_partner(cluster: &mut Cluster, partner: NodeId) {
+    assert_partner_is_awaited(cluster, partner);
     cluster[partner].power_on();
     cluster.assert_acknowledged_values();
 }
@@ -59,6 +64,62 @@ fn keep_write_when_voter_is_restored_with_arbiter_of_other_zone() {
     old_disks.into_iter().for_each(|(node_id, disk)| cluster[node_id].replace_disk(disk));
     [outdated, local_arbiter].into_iter().for_each(|node_id| cluster[node_id].power_on());
     assert_wait_for_partner(&mut cluster, partner);
+}
+
+/// Keeps the spare nodes from becoming witnesses of the others' disks. They remain arbiters.
+fn hold_witness_messages(cluster: &mut Cluster, spares: [NodeId; 3]) {
+    cluster.network.hold_packets(move |header| {
+        ![Kind::Arbitration, Kind::Fence].contains(&header.kind)
+            && spares.contains(&header.from) != spares.contains(&header.to)
+    });
+}
+
+/// Makes `restored` suspend its link to `partner`, and then returns it to a disk from before that. There it passes its
+/// rollback check with the delegated state of `third`, and commits with `partner`. The arbiters still hold the suspension.
+/// Returns the disks of both from before the restore, and the partition of `third`.
+fn commit_with_forgotten_suspension(
+    cluster: &mut Cluster,
+    [partner, restored, third]: [NodeId; 3],
+) -> ([VirtualDisk; 2], RuleId) {
+    let cut = cluster.network.cut_link(partner, restored);
+    cluster.run_for(10 * STEP);
+    let earlier_disk = cluster[restored].disk.copy_image();
+    cluster.run_for(5 * SECOND);
+    cluster[restored].power_off();
+    let later_disk = cluster[restored].disk.copy_image();
+    cluster.run_for(5 * SECOND);
+    let partition = cluster.network.isolate_node(third);
+    let partner_disk = cluster[partner].disk.copy_image();
+    cluster.network.remove_rule(cut);
+    cluster[restored].replace_disk(earlier_disk);
+    cluster.run_for(5 * SECOND);
+    cluster.put_value(SHARD, LOWER_KEY, 2);
+    ([partner_disk, later_disk], partition)
+}
+
+#[test]
+fn keep_write_when_second_restore_returns_to_forgotten_suspension() {
+    let (mut cluster, nodes @ [partner, restored, _], spares) = start_six_nodes();
+    hold_witness_messages(&mut cluster, spares);
+    let ([_, later_disk], partition) = commit_with_forgotten_suspension(&mut cluster, nodes);
+    cluster[partner].power_off();
+    cluster[restored].replace_disk(later_disk);
+    cluster.network.remove_rule(partition);
+    assert_wait_for_partner(&mut cluster, partner);
+}
+
+/// The third voter still has the state that was delegated under the forgotten suspension.
+#[test]
+fn keep_write_when_peer_of_forgotten_suspension_is_restored_later() {
+    let (mut cluster, nodes @ [restored, partner, _], spares) = start_six_nodes();
+    hold_witness_messages(&mut cluster, spares);
+    let ([old_disk, _], partition) = commit_with_forgotten_suspension(&mut cluster, nodes);
+    cluster.run_for(2 * SECOND);
+    cluster[partner].power_off();
+    cluster[restored].replace_disk(old_disk);
+    cluster.network.remove_rule(partition);
+    // At its return, the witnesses would make both restored nodes abandon their disks.
+    assert_partner_is_awaited(&mut cluster, partner);
 }
 
 fn restore_standby_with_voter(is_voter_wiped: bool) {

@@ -157,7 +157,8 @@ impl Replica {
         let (replica_id, state) = (self.header.replica_id, self.build_voter_state(context));
         let delegated = DelegatedState { suspension: suspension.clone(), replica_id, state };
         for member in members {
-            if Self::find_live_member(context, member).is_some() {
+            if member.id.get_node_id() != peer_id && Self::find_live_member(context, member).is_some() {
+                context.restrict_delegated_states(self.get_key().0, peer_id);
                 let message = RollbackMessage::Delegation(delegated.clone());
                 context.send_rollback_message(self.get_key(), member.id, message);
             }

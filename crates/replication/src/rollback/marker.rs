@@ -163,20 +163,32 @@ impl BootMarker {
         let Some(range) = check.find_unsplit_range().filter(|_| !check.observed_starts.is_empty()) else {
             return false;
         };
-        let MarkerState { replicas, starts, .. } = &*self.lock_state();
-        let entries = replicas.iter().flat_map(|(key, marked)| {
+        let state = self.lock_state();
+        let entries = state.replicas.iter().flat_map(|(key, marked)| {
             marked.before_split.as_deref().into_iter().chain([marked]).map(move |marked| (key, marked))
         });
         let mut covering = entries.filter(|&(marked_key, marked)| {
             *marked_key == key || marked_key.1 == key.1 && is_split_from(range, &marked.range)
         });
         covering.any(|(_, marked)| {
-            check.requires_one_of(key.1, &marked.membership, |id| {
-                let observed = check.observed_starts.get(&id);
-                observed
-                    .is_some_and(|list| starts.excludes_copies(id.get_node_id(), list, marked.last_number))
-            })
+            state.excludes_copies(key, check, &marked.membership, marked.last_number, |_| true)
         })
+    }
+
+    /// See [`MarkerState::excludes_copies`].
+    pub(super) fn excludes_copies(
+        &self,
+        key: ReplicaKey,
+        check: &RollbackCheck,
+        membership: &Membership,
+        number: u64,
+        is_eligible: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        self.lock_state().excludes_copies(key, check, membership, number, is_eligible)
+    }
+
+    pub(super) fn get_local_number(&self) -> u64 {
+        self.lock_state().starts.get_local_number()
     }
 
     fn lock_state(&self) -> MutexGuard<'_, MarkerState> {
@@ -203,6 +215,22 @@ impl BootMarker {
 }
 
 impl MarkerState {
+    /// Whether the members on the nodes that `is_eligible` selects show that no other copy of the replica `key` has passed
+    /// a rollback check since the incarnation with `number`, in which it had `membership`.
+    fn excludes_copies(
+        &self,
+        key: ReplicaKey,
+        check: &RollbackCheck,
+        membership: &Membership,
+        number: u64,
+        is_eligible: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        check.requires_one_of(key.1, membership, |id| {
+            let observed = check.observed_starts.get(&id).filter(|_| is_eligible(id.get_node_id()));
+            observed.is_some_and(|list| self.starts.excludes_copies(id.get_node_id(), list, number))
+        })
+    }
+
     fn get_first_number(&self, key: ReplicaKey, is_intact: bool) -> u64 {
         let marked = self.replicas.get(&key).filter(|_| is_intact);
         marked.map_or(self.starts.get_local_number(), |marked| marked.first_number)

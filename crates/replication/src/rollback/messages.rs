@@ -7,7 +7,7 @@ use zonemeta_liveness::ObservedStart;
 use zonemeta_protocol::codec::Tagged;
 use zonemeta_protocol::{DiskId, Feature, NodeId};
 
-use super::{DelegatedState, LocalVoter, ReplicaKey, VoterState};
+use super::{DelegatedState, Delegation, LocalVoter, ReplicaKey, VoterState};
 use crate::message::Body;
 use crate::{ReplicaContext, ReplicaId, ShardMessage};
 
@@ -110,17 +110,24 @@ impl ReplicaContext {
                     check.observed_starts.insert(from, starts.0);
                 }
             }
-            RollbackMessage::Delegation(delegated) => {
-                let subject = (key.0, delegated.suspension.key.peer_id, from.get_node_id());
-                // The earliest state of a suspension has the lowest bound.
-                let known = self.rollback.delegated_states.get(&subject);
-                if known.is_none_or(|known| {
-                    (&known.suspension, known.replica_id) != (&delegated.suspension, from)
-                }) {
-                    self.rollback.delegated_states.insert(subject, delegated);
-                }
-            }
+            RollbackMessage::Delegation(delegated) => self.store_delegated_state(key, from, delegated),
         }
+    }
+
+    fn store_delegated_state(&mut self, key: ReplicaKey, from: ReplicaId, mut delegated: DelegatedState) {
+        // See `restrict_delegated_states`. The sender repeats the message.
+        if self.rollback.suspensions.find_link(from.get_node_id()).is_some() {
+            return;
+        }
+        let subject = (key.0, delegated.suspension.key.peer_id, from.get_node_id());
+        // The earliest state of a suspension has the lowest bound.
+        if let Some(Delegation { delegated: known, .. }) = self.rollback.delegated_states.remove(&subject)
+            && (&known.suspension, known.replica_id, known.state.nonce)
+                == (&delegated.suspension, from, delegated.state.nonce)
+        {
+            delegated = known;
+        }
+        self.rollback.delegated_states.insert(subject, Delegation { delegated, receiver_nonce: None });
     }
 
     fn answer_query(
@@ -136,7 +143,15 @@ impl ReplicaContext {
         delegated_states
             .retain(|&(id, _, delegating_node), _| (id, delegating_node) != (shard_id, asking_node));
         let subjects = (shard_id, asking_node, NodeId(0))..=(shard_id, asking_node, NodeId(u16::MAX));
-        let delegated_states = delegated_states.range(subjects).map(|(_, state)| state.clone()).collect();
+        let is_valid = |Delegation { delegated, receiver_nonce }: &&Delegation| {
+            // A delegation can arrive after the query of a later incarnation.
+            let sender =
+                self.view.find_peer(delegated.replica_id.get_node_id()).and_then(|peer| peer.incarnation);
+            receiver_nonce.is_none_or(|nonce| nonce == query.nonce)
+                && sender.is_none_or(|sender| sender.nonce == delegated.state.nonce)
+        };
+        let delegations = delegated_states.range(subjects).map(|(_, delegation)| delegation);
+        let delegated_states = delegations.filter(is_valid).map(|valid| valid.delegated.clone()).collect();
         let local = local.filter(|replica| replica.get_replica_id() >= key.1);
         let mut state = match local {
             Some(replica) if replica.get_replica_id() == key.1 => replica.build_voter_state(self),

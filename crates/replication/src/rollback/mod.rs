@@ -12,9 +12,12 @@
 //! - By this node, and its log records that the replica was current during the suspension.
 //! - By the voter's node, and the voter delegated its state to the third one.
 //!
+//! In both cases, the third voter must exclude that an older disk of the suspending node has run since.
+//!
 //! docs/rollback.md has the argument.
 
 mod check;
+mod coverage;
 mod marker;
 mod messages;
 
@@ -22,10 +25,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use zonemeta_liveness::{Suspension, SuspensionKey, SuspensionView};
-use zonemeta_protocol::{MonotonicTime, NodeId, PositionRange, ShardDescriptor, ShardId};
+use zonemeta_protocol::{Feature, MonotonicTime, NodeId, PositionRange, ShardDescriptor, ShardId};
 
 use self::check::RollbackCheck;
 pub(crate) use self::check::{Bound, Configuration, DelegatedState, LogEnd, VoterState};
+pub(crate) use self::coverage::CoveredReplica;
+pub use self::coverage::CoveredReplicas;
+use self::coverage::{CoverageOrigin, build_coverage_record};
 pub use self::marker::{BootMarker, MarkerUpdate};
 pub(crate) use self::messages::RollbackMessage;
 use crate::log_record::CompleteVoter;
@@ -42,10 +48,6 @@ pub(crate) trait LocalVoter {
     fn get_replica_id(&self) -> ReplicaId;
     fn build_voter_state(&self, context: &ReplicaContext) -> VoterState;
 }
-
-/// The replicas that were current during each suspension by this node, with their ranges. The children of their
-/// later splits are covered too. A standby has an empty range.
-pub type CoveredReplicas = BTreeMap<SuspensionKey, BTreeMap<ReplicaKey, PositionRange>>;
 
 /// What completed rollback checks have shown about shards at the start of the process. The workers of a node share it.
 #[derive(Default)]
@@ -90,15 +92,6 @@ fn is_split_from(child: &PositionRange, parent: &PositionRange) -> bool {
     parent.start < child.start && child.start < parent.end
 }
 
-fn covers_replica(
-    covered: &BTreeMap<ReplicaKey, PositionRange>,
-    key: ReplicaKey,
-    range: &PositionRange,
-) -> bool {
-    covered.contains_key(&key)
-        || !key.1.is_standby() && covered.values().any(|parent| is_split_from(range, parent))
-}
-
 /// The rollback checks of one worker. They also run for replicas that do not exist yet, which a rollback may have erased.
 #[derive(Default)]
 pub struct RollbackChecks {
@@ -114,12 +107,18 @@ pub struct RollbackChecks {
     logged_coverage: CoveredReplicas,
     logged_complete_voters: Vec<CompleteVoter>,
     /// By shard, suspended peer and delegating node.
-    delegated_states: BTreeMap<(ShardId, NodeId, NodeId), DelegatedState>,
+    delegated_states: BTreeMap<(ShardId, NodeId, NodeId), Delegation>,
+}
+
+struct Delegation {
+    delegated: DelegatedState,
+    /// The only incarnation of the suspended peer that may receive it. `None` permits any.
+    receiver_nonce: Option<u64>,
 }
 
 /// One shard's part of [`RollbackChecks`], while the shard moves to another worker.
 pub struct ShardChecks {
-    delegated_states: BTreeMap<(ShardId, NodeId, NodeId), DelegatedState>,
+    delegated_states: BTreeMap<(ShardId, NodeId, NodeId), Delegation>,
     pending_checks: BTreeMap<ReplicaKey, RollbackCheck>,
     completed_checks: BTreeMap<ReplicaKey, RollbackCheck>,
     bounds: BTreeMap<ReplicaKey, Bound>,
@@ -228,17 +227,36 @@ impl RollbackChecks {
         {
             return Some(Vec::new());
         }
-        check.list_awaited_voters(key.1, &self.suspensions, |node_id| self.is_covered(key, range, node_id))
+        check.list_awaited_voters(key.1, &self.suspensions, |node_id| {
+            self.is_covered(key, check, range, node_id)
+        })
     }
 
     /// Whether the replica has sent `node_id` nothing that its disk lacks.
-    fn is_covered(&self, key: ReplicaKey, range: &PositionRange, node_id: NodeId) -> bool {
-        self.is_intact(key)
-            || self.replayed_coverage.iter().any(|(suspension, replicas)| {
-                suspension.peer_id == node_id
-                    && self.suspensions.confirmed_keys.contains(suspension)
-                    && covers_replica(replicas, key, range)
+    fn is_covered(
+        &self,
+        key: ReplicaKey,
+        check: &RollbackCheck,
+        range: &PositionRange,
+        node_id: NodeId,
+    ) -> bool {
+        let excludes_copies = |origin: &CoverageOrigin| {
+            let is_eligible = |node_id| !origin.suspended_peers.contains(&node_id);
+            check.states.get(&key.1).and_then(|state| state.configuration.as_ref()).is_some_and(|local| {
+                self.marker.excludes_copies(
+                    key,
+                    check,
+                    &local.membership,
+                    origin.incarnation_number,
+                    is_eligible,
+                )
             })
+        };
+        let suspensions = self.suspensions.confirmed_keys.iter().filter(|key| key.peer_id == node_id);
+        self.is_intact(key)
+            || suspensions
+                .flat_map(|&suspension| self.replayed_coverage.iter_covering_entries(suspension, key, range))
+                .any(|entry| entry.origin.as_ref().is_none_or(excludes_copies))
     }
 
     /// Returns the range in which every child of the current `replica` is from a later split. A learner that has skipped its
@@ -277,7 +295,7 @@ impl RollbackChecks {
                 .lock_memberships()
                 .entry(key.0)
                 .or_insert_with(|| latest.membership.clone());
-            let is_covered = |node_id| self.is_covered(key, &latest.unsplit_range, node_id);
+            let is_covered = |node_id| self.is_covered(key, &check, &latest.unsplit_range, node_id);
             if check.has_accounted_for_leaders(key.1, is_covered) {
                 let member_ids = latest.membership.members.iter().map(|member| member.id);
                 let local_ids = member_ids.filter(|id| id.get_node_id() == key.1.get_node_id());
@@ -308,6 +326,20 @@ impl RollbackChecks {
 }
 
 impl ReplicaContext {
+    /// Call before a replica sends its state under a suspension of the link to `peer_id`. With that state, an older disk of
+    /// the peer can pass its rollback check unnoticed, and use a link that the peer had suspended. What the peer has
+    /// delegated therefore holds only for the processes that have started already.
+    pub(crate) fn restrict_delegated_states(&mut self, shard_id: ShardId, peer_id: NodeId) {
+        self.rollback.delegated_states.retain(|&(id, receiver_id, delegating_id), delegation| {
+            if (id, delegating_id) != (shard_id, peer_id) || delegation.receiver_nonce.is_some() {
+                return true;
+            }
+            let incarnation = self.view.find_peer(receiver_id).and_then(|peer| peer.incarnation);
+            delegation.receiver_nonce = incarnation.map(|incarnation| incarnation.nonce);
+            incarnation.is_some()
+        });
+    }
+
     /// Discards a bound that no log may satisfy any more: its source has restarted or is waived, or the bound is old.
     pub(crate) fn discard_stale_bound(&mut self, key: ReplicaKey, bound: Bound) {
         let incarnation = self.view.find_live_peer(bound.source).and_then(|peer| peer.incarnation);
@@ -328,30 +360,45 @@ impl ReplicaContext {
         standbys: &Standbys,
     ) -> Vec<SuspensionKey> {
         let keys: Vec<_> = self.rollback.suspensions.links.iter().map(|link| link.suspension.key).collect();
+        let suspended_peers = BTreeSet::from_iter(keys.iter().map(|key| key.peer_id));
+        let origin = Feature::BootMarker.is_enabled(self.cluster_version).then(|| CoverageOrigin {
+            incarnation_number: self.rollback.marker.get_local_number(),
+            suspended_peers,
+        });
         for &key in &keys {
-            let covered = self.rollback.logged_coverage.get(&key);
-            let is_new = |key: &ReplicaKey| covered.is_none_or(|covered| !covered.contains_key(key));
-            let standby_keys = standbys.iter_current_memberships(self).map(|(key, _)| key).filter(is_new);
-            let new_replicas = Vec::from_iter(
-                replicas.clone().filter(|replica| is_new(&replica.get_key()) && replica.is_current(self)),
+            let covered = self.rollback.logged_coverage.0.get(&key);
+            let find_entry = |key: ReplicaKey| covered.and_then(|covered| covered.get(&key));
+            let is_outdated = |&key: &ReplicaKey| {
+                find_entry(key)
+                    .is_none_or(|entry| origin.as_ref().is_some_and(|origin| entry.is_improved_by(origin)))
+            };
+            let standby_keys =
+                standbys.iter_current_memberships(self).map(|(key, _)| key).filter(is_outdated);
+            let mut outdated = Vec::from_iter(
+                replicas
+                    .clone()
+                    .filter(|replica| is_outdated(&replica.get_key()) && replica.is_current(self)),
             );
-            let added: Vec<_> = new_replicas
+            let added: Vec<_> = outdated
                 .iter()
                 .map(|replica| (replica.get_key(), self.rollback.compute_covered_range(replica)))
                 .chain(standby_keys.map(|key| (key, PositionRange::default())))
+                .map(|(key, range)| (key, CoveredReplica { range, origin: origin.clone() }))
                 .collect();
-            self.rollback.logged_coverage.entry(key).or_default().extend(added.clone());
+            outdated.retain(|replica| find_entry(replica.get_key()).is_none());
             if !added.is_empty() {
-                self.append_log_record(&LogRecord::Coverage(key, added));
-                self.record_complete_voters(key, &new_replicas);
+                self.rollback.logged_coverage.add_replicas(key, added.clone());
+                self.append_log_record(&build_coverage_record(key, added));
+                self.record_complete_voters(key, &outdated);
             }
         }
         let is_covered = |key, replica: &Replica| {
-            covers_replica(
-                &self.rollback.logged_coverage[&key],
-                replica.get_key(),
-                &replica.get_descriptor().range,
-            )
+            let range = &replica.get_descriptor().range;
+            self.rollback
+                .logged_coverage
+                .iter_covering_entries(key, replica.get_key(), range)
+                .next()
+                .is_some()
         };
         let is_complete = |&key: &SuspensionKey| {
             let mut others = keys.iter().filter(|&&other| other != key && other.peer_id == key.peer_id);
@@ -377,11 +424,11 @@ impl ReplicaContext {
     /// Restates the records of [`ReplicaContext::record_coverage`], for a checkpoint.
     pub fn restate_coverage(&mut self) {
         let RollbackChecks { logged_coverage, logged_complete_voters, suspensions, .. } = &mut self.rollback;
-        logged_coverage.retain(|key, _| suspensions.links.iter().any(|link| link.suspension.key == *key));
-        logged_complete_voters.retain(|voter| logged_coverage.contains_key(&voter.suspension));
+        logged_coverage.0.retain(|key, _| suspensions.links.iter().any(|link| link.suspension.key == *key));
+        logged_complete_voters.retain(|voter| logged_coverage.0.contains_key(&voter.suspension));
         let voters = logged_complete_voters.clone();
-        for (key, replicas) in logged_coverage.clone() {
-            self.append_log_record(&LogRecord::Coverage(key, replicas.into_iter().collect()));
+        for (key, replicas) in logged_coverage.0.clone() {
+            self.append_log_record(&build_coverage_record(key, replicas.into_iter().collect()));
         }
         if !voters.is_empty() {
             self.append_log_record(&LogRecord::CompleteVoters(voters));

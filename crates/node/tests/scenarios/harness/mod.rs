@@ -24,7 +24,7 @@ use zonemeta_protocol::{
 
 pub use self::disk::VirtualDisk;
 use self::machine::Machine;
-pub use self::network::{Header, Kind, Network, Packet};
+pub use self::network::{Header, Kind, Network, Packet, RuleId};
 pub use self::splits::*;
 
 /// The latency of the network, and by default of each disk operation.
