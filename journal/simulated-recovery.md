@@ -26,7 +26,7 @@ Before [shards were reconciled with the catalog](recover-splits-bucket.md), 11 o
 **Found by** the simulator.
 
 A recovered controller never got a leader, and named no cause. A third node still held the state that a lost voter had delegated, and
-passed it to the recovered replica's [survey](../docs/rollback.md#the-survey). The survey took the configuration with the highest commit
+passed it to the recovered replica's [survey](../docs/rollback.md#the-rollback-check). The survey took the configuration with the highest commit
 index for the latest. That was the lost voter's, so it kept asking former voters, of which one had left and never answered.
 
 Configurations are now ordered by era first. The test is `prefer_recovered_configuration_to_longer_log_of_former_voter`.
