@@ -5,11 +5,12 @@ use zonemeta_protocol::{
     BucketOptions, BucketSummary, BucketUpdate, LifecycleRule, LifecycleRules, ListBucketPage, Output, Quota,
 };
 
-use crate::output::format_table_with_header;
+use crate::expiry_preview::preview_expiry;
+use crate::output::{format_table_with_header, print_json, print_line};
 use crate::session::Session;
 
 const RULES_HELP: &str = "All lifecycle rules of the bucket, such as '[{\"prefix\": \"logs/\", \"expire_after_s\": 86400}]'. \
-    A rule can also have noncurrent_after_s, abort_uploads_after_s and is_paused";
+    A rule can also have id, noncurrent_after_s, abort_uploads_after_s and is_paused";
 
 /// One limit of a quota. `None` is no limit.
 #[derive(Clone, Copy)]
@@ -71,6 +72,12 @@ pub enum BucketCommand {
         change_retention_s: Option<u64>,
         #[arg(long, value_name = "JSON", group = "settings", help = RULES_HELP, value_parser = parse_rules)]
         lifecycle_rules: Option<LifecycleRules>,
+        /// Only count what --lifecycle-rules would expire at once
+        #[arg(long, requires = "lifecycle_rules")]
+        dry_run: bool,
+        /// Set --lifecycle-rules without that count, even if existing records expire at once
+        #[arg(long, requires = "lifecycle_rules", conflicts_with = "dry_run")]
+        expire_existing: bool,
         /// Refuse writes that add objects beyond this count; "none" removes the limit
         #[arg(long, value_name = "COUNT", group = "settings", value_parser = parse_limit)]
         max_objects: Option<Limit>,
@@ -142,9 +149,21 @@ pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Re
             versioning,
             change_retention_s,
             lifecycle_rules,
+            dry_run,
+            expire_existing,
             max_objects,
             max_bytes,
         } => {
+            if let Some(rules) = lifecycle_rules.as_ref().filter(|_| !expire_existing) {
+                let preview = preview_expiry(&session.client, &bucket, &rules.0).await?;
+                if dry_run {
+                    return if session.is_json { print_json(&preview) } else { print_line(&preview) };
+                }
+                anyhow::ensure!(
+                    preview.is_empty(),
+                    "{preview}. Nothing was changed; add --expire-existing to set them"
+                );
+            }
             let mut quota = None;
             if max_objects.is_some() || max_bytes.is_some() {
                 let current = session.client.get_bucket(&bucket).await?.quota.unwrap_or_default();
@@ -184,10 +203,18 @@ fn format_rules(rules: &[LifecycleRule]) -> String {
     let rows = rules.iter().map(|rule| {
         let [expire, noncurrent, abort] =
             [rule.expire_after_s, rule.noncurrent_after_s, rule.abort_uploads_after_s].map(format_optional);
-        [format!("{:?}", rule.prefix), expire, noncurrent, abort, rule.is_paused.to_string()]
+        let id = rule.id.escape_debug().to_string();
+        [format!("{:?}", rule.prefix), expire, noncurrent, abort, rule.is_paused.to_string(), id]
     });
     format_table_with_header(
-        ["RULE PREFIX", "EXPIRE AFTER (s)", "NONCURRENT AFTER (s)", "ABORT UPLOADS AFTER (s)", "PAUSED"],
+        [
+            "RULE PREFIX",
+            "EXPIRE AFTER (s)",
+            "NONCURRENT AFTER (s)",
+            "ABORT UPLOADS AFTER (s)",
+            "PAUSED",
+            "ID",
+        ],
         rows,
     )
 }

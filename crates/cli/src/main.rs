@@ -9,6 +9,7 @@ mod changes;
 mod configure;
 mod dev;
 mod epochs;
+mod expiry_preview;
 mod failure;
 mod garbage;
 mod holds;

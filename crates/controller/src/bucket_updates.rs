@@ -4,9 +4,18 @@ use zonemeta_protocol::{BucketId, BucketSettings, BucketUpdate, CatalogEntry, Er
 
 use crate::catalog::{Catalog, find_current};
 
+/// Returns the settings of the current bucket after `update`.
+fn apply_update(entry: &CatalogEntry, update: &BucketUpdate) -> Result<BucketSettings, Error> {
+    let mut settings = entry.get_settings().apply_update(&entry.name, update)?;
+    if let Some(bucket) = entry.current.as_ref().filter(|_| !settings.lifecycle_rules.is_empty()) {
+        settings.version_base = bucket.version_base;
+    }
+    Ok(settings)
+}
+
 /// Makes `update` pending in the entry of a new bucket.
 pub(crate) fn begin_initial_update(entry: &mut CatalogEntry, update: &BucketUpdate) -> Result<(), Error> {
-    let settings = entry.get_settings().apply_update(&entry.name, update)?;
+    let settings = apply_update(entry, update)?;
     entry.updates.pending = Some(BucketSettings { generation: entry.version, is_initial: true, ..settings });
     Ok(())
 }
@@ -26,7 +35,7 @@ impl Catalog {
         {
             return Ok(None);
         }
-        let settings = entry.get_settings().apply_update(name, update)?;
+        let settings = apply_update(&entry, update)?;
         let mut entry = self.assign_version(entry);
         entry.updates.pending =
             Some(BucketSettings { generation: entry.version, is_initial: false, ..settings });

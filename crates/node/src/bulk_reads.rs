@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
+use zonemeta_storage::{RowReader, StorageResult};
 
 use crate::Job;
 use crate::effect::JobResult;
@@ -23,9 +24,14 @@ const HIGH_LOAD: f64 = 0.85;
 const MAX_PAUSE_RATIO: f64 = 19.0;
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 
+type PageFunction = Box<dyn FnOnce(&dyn RowReader) -> StorageResult<JobResult> + Send>;
+
 #[derive(Default)]
 pub(crate) struct BulkReads {
     queue: VecDeque<RequestJob>,
+    /// The pages that belong to no request. They alternate with those of `queue`.
+    background_queue: VecDeque<PageFunction>,
+    is_background_next: bool,
     running_count: usize,
     pause_ratio: f64,
     paused_until: MonotonicTime,
@@ -46,6 +52,10 @@ impl BulkReads {
         self.queue.push_back(job);
     }
 
+    pub fn queue_background_job(&mut self, function: PageFunction) {
+        self.background_queue.push_back(function);
+    }
+
     fn can_start_job(&self, now: MonotonicTime) -> bool {
         let max_count = if self.pause_ratio < 1.0 { MAX_RUNNING_COUNT } else { 1 };
         self.running_count < max_count && now >= self.paused_until
@@ -54,13 +64,19 @@ impl BulkReads {
     /// Call in each round. A pause needs no timer, because a worker with a high load has frequent rounds.
     #[inline]
     pub fn take_next_job(&mut self, now: MonotonicTime) -> Option<Job> {
-        if self.queue.is_empty() || !self.can_start_job(now) {
+        if self.queue.is_empty() && self.background_queue.is_empty() || !self.can_start_job(now) {
             return None;
         }
-        let job = self.queue.pop_front()?;
+        let background =
+            self.background_queue.pop_front_if(|_| self.is_background_next || self.queue.is_empty());
+        self.is_background_next = background.is_none();
+        let function: PageFunction = background.or_else(|| {
+            let job = self.queue.pop_front()?;
+            Some(Box::new(|engine: &dyn RowReader| job.run_without_limit(engine)) as PageFunction)
+        })?;
         self.running_count += 1;
         Some(Job::from_long_read(move |engine| {
-            Ok(JobResult::BulkRead { started_at: now, result: Box::new(job.run_without_limit(engine)?) })
+            Ok(JobResult::BulkRead { started_at: now, result: Box::new(function(engine)?) })
         }))
     }
 

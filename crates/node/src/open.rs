@@ -165,6 +165,7 @@ fn load_node(
         retained_sequences: (0..worker_count).map(|_| 0.into()).collect(),
         rebuild: Rebuild::load_state(&disk, !claims.list_starts().is_empty(), worker_count)?,
         change_log_budget: Default::default(),
+        lifecycle_pacer: zonemeta_objects::LifecyclePacer::new(worker_count),
         request_memory: zonemeta_objects::RequestMemory::new(settings.request_share_bytes),
     });
     let is_drained = disk.has_marker(DRAIN_MARKER_NAME)?;

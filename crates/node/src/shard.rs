@@ -96,6 +96,10 @@ impl Shard {
         self.service.as_ref().map_or(0, Service::get_unreported_count)
     }
 
+    pub fn get_lifecycle_lag_ms(&self) -> u64 {
+        self.service.as_ref().map_or(0, Service::get_lifecycle_lag_ms)
+    }
+
     pub fn count_holds(&self) -> zonemeta_protocol::HoldCounts {
         self.service.as_ref().map(Service::count_holds).unwrap_or_default()
     }

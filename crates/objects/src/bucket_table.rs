@@ -13,6 +13,7 @@ use zonemeta_protocol::{
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
 
 use crate::change_feed::LogState;
+use crate::lifecycle::ProgressTable;
 use crate::machine::ObjectMachine;
 use crate::pipeline::{Sequence, Sequenced};
 use crate::reconciliation::ReconciledState;
@@ -38,6 +39,7 @@ struct StoredBucket {
 pub(crate) struct BucketTable {
     /// Only the buckets whose deletion was ever attempted, or whose settings have changed.
     stored: BTreeMap<BucketId, StoredBucket>,
+    pub lifecycle_progress: ProgressTable,
     pub retention: RetentionTable,
     pub log_state: LogState,
     pub reconciled: Sequenced<ReconciledState>,
@@ -61,7 +63,9 @@ impl BucketTable {
                 }
             } else if RetentionTable::is_own_row(key) {
                 table.retention.load_row(value)?;
-            } else if !StoredPolicy::is_own_row(key) {
+            } else if !StoredPolicy::is_own_row(key)
+                && !table.lifecycle_progress.load_row(&range.start, key, value)?
+            {
                 // A row that was added for a split that then failed is never updated.
                 let (bucket_id, descriptor) = BucketDescriptor::decode_row(value)?;
                 let bucket = table.stored.entry(bucket_id).or_default();
@@ -92,6 +96,13 @@ impl BucketTable {
     #[inline]
     pub fn find_descriptor(&self, bucket_id: BucketId) -> Option<&BucketDescriptor> {
         self.stored.get(&bucket_id).map(|bucket| &bucket.descriptor)
+    }
+
+    /// Returns the slots of the shard's stripes of a bucket that has a descriptor, in order.
+    pub fn list_slots(&self, bucket_id: BucketId) -> Vec<u16> {
+        let mut slots = self.stored[&bucket_id].slots.to_vec();
+        slots.sort_unstable();
+        slots
     }
 
     pub fn get_log_end(&self, bucket_id: BucketId) -> CommitStamp {
@@ -162,6 +173,7 @@ impl ObjectMachine {
             return;
         }
         self.record_descriptor_change(&previous, &mut merged);
+        self.lifecycle.handle_settings(&merged.settings);
         let bucket = self.buckets.stored.get_mut(&bucket_id).expect("the table has the bucket");
         let (sequence, batch) = self.pipeline.open_proposal();
         let value = merged.encode_row(bucket_id);

@@ -78,6 +78,7 @@ impl ObjectMachine {
         evaluation: &Evaluation<'_>,
         change: KeyChange<'_>,
     ) -> StorageResult<Vec<Location>> {
+        self.schedule_change(evaluation, change);
         self.record_change(evaluation, change)?;
         let position = evaluation.position;
         match change {

@@ -11,6 +11,7 @@
 //! | `records`, `versions`, `imports`, `uploads` | The evaluation of each kind of write |
 //! | `key_change` | The row changes of every change of a key's versions and parts |
 //! | `change_feed`, `commit_clock` | The log of those changes, and the replicated clock that orders it |
+//! | `lifecycle` | Expiry by the rules of a bucket |
 //! | `version_counter` | The next version, and the recovery epoch that bounds it |
 //! | `garbage`, `garbage_scan`, `garbage_ages`, `extents` | Listing and acknowledgement of released locations |
 //! | `retention_policy` | Garbage holds, and the retention periods of the cluster |
@@ -42,6 +43,7 @@ mod garbage_scan;
 mod imports;
 mod in_flight;
 mod key_change;
+mod lifecycle;
 mod lookup;
 mod machine;
 mod machine_state;
@@ -72,6 +74,7 @@ mod write;
 
 pub use bucket_table::copy_stripe_rows;
 pub use change_feed::ChangeLogBudget;
+pub use lifecycle::LifecyclePacer;
 pub use machine::{ObjectMachine, ObjectSettings};
 pub use machine_state::{build_state_without_rows, recover_machine_state};
 pub use memory::RequestMemory;

@@ -26,6 +26,7 @@ use crate::empty_ranges::{EmptyRanges, WatchId};
 use crate::garbage::GarbageScan;
 use crate::garbage_ages::GarbageAges;
 use crate::in_flight::InFlightRows;
+use crate::lifecycle::{Lifecycle, LifecyclePacer, StepResult};
 use crate::lookup::{KeyAction, KeyRequest, KeyWrite, Lookup, QUEUE_REJECTION};
 use crate::machine_state::{MachineState, StateExtension};
 use crate::memory::{RequestMemory, Reservation};
@@ -50,6 +51,7 @@ pub struct ObjectSettings {
     pub signing_key: SigningKey,
     pub memory: RequestMemory,
     pub log_budget: ChangeLogBudget,
+    pub lifecycle_pacer: LifecyclePacer,
 }
 
 pub(crate) enum ReadResult {
@@ -60,6 +62,7 @@ pub(crate) enum ReadResult {
     Lookup(Lookup),
     Emptiness(EmptinessCheck),
     Sweep(SweepStep),
+    Lifecycle(StepResult),
     Garbage(GarbageScan),
 }
 
@@ -156,6 +159,7 @@ pub struct ObjectMachine {
     pub(crate) blocked_keys: FxHashMap<Position, VecDeque<KeyRequest>>,
     pub(crate) outcome_filter: OutcomeFilter,
     pub(crate) sweep: Sweep,
+    pub(crate) lifecycle: Lifecycle,
     pub(crate) garbage_ages: GarbageAges,
     pub(crate) directories: DirectoryCache,
     pub(crate) empty_ranges: EmptyRanges,
@@ -196,6 +200,7 @@ impl ObjectMachine {
             garbage_ages: GarbageAges::default(),
             blocked_keys: FxHashMap::default(),
             outcome_filter: OutcomeFilter::new(state.newest_outcome_ms),
+            lifecycle: Lifecycle::new(state.extension.lifecycle_clock, settings.lifecycle_pacer),
             sweep: Sweep::new(state.oldest_outcome_ms),
         })
     }
@@ -219,6 +224,7 @@ impl ObjectMachine {
         let unapplied_since_ms = self.pipeline.record_open_times(self.clock.time.now_ms);
         self.clock.advance_time(context.now.monotonic, context.median_clock, unapplied_since_ms);
         self.advance_commit_clock(context);
+        self.advance_lifecycle_clock(context);
     }
 
     pub(crate) fn advance_commit_clock(&mut self, context: &MachineContext<'_>) {
@@ -233,6 +239,7 @@ impl ObjectMachine {
                 epoch: self.epoch,
                 stamp: self.commit_clock.get_next_stamp(),
                 log_end: self.log_tail.end,
+                lifecycle_clock: self.lifecycle.get_clock_state(),
             },
             legacy_version_counter: self.legacy_version_counter,
             tombstones_since_ms: self.tombstones_since_ms,
@@ -261,6 +268,10 @@ impl ObjectMachine {
         buckets: BucketTable,
     ) -> StorageResult<()> {
         self.buckets = buckets;
+        // A recovery can have lost the machine state, and kept the rows.
+        for (_, descriptor) in self.buckets.iter_descriptors(zonemeta_protocol::BucketId(0)) {
+            self.lifecycle.handle_settings(&descriptor.settings);
+        }
         if let LoadState::Loading(requests) = std::mem::replace(&mut self.load_state, LoadState::Loaded) {
             for (reply_id, request) in requests {
                 self.dispatch_request(context, reply_id, request)?;
@@ -426,6 +437,7 @@ impl StateMachine for ObjectMachine {
             }
             ReadResult::Lookup(lookup) => self.handle_lookup(context, lookup)?,
             ReadResult::Emptiness(check) => self.handle_emptiness(context, check),
+            ReadResult::Lifecycle(result) => self.handle_lifecycle_step(context, result)?,
             ReadResult::Sweep(step) => self.handle_sweep_step(context, step),
             ReadResult::Garbage(scan) => self.handle_garbage_scan(context, scan),
         }
@@ -483,6 +495,7 @@ impl StateMachine for ObjectMachine {
         let applied = self.pipeline.get_applied_sequence();
         self.in_flight_records.remove_applied(applied);
         self.in_flight_outcomes.remove_applied(applied);
+        self.advance_lifecycle(context);
         Ok(())
     }
 
@@ -493,9 +506,14 @@ impl StateMachine for ObjectMachine {
             self.write_reconciled_state(start);
             self.write_policy_row(start);
             self.link_child_log(start);
+            self.copy_lifecycle_progress(start);
             self.write_retention_row(start);
         }
         is_loaded
+    }
+
+    fn get_lifecycle_lag_ms(&self) -> u64 {
+        self.lifecycle.lag_ms
     }
 
     fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
@@ -505,6 +523,7 @@ impl StateMachine for ObjectMachine {
         self.tick_policy(context);
         self.advance_sweep(context);
         self.trim_log(context);
+        self.tick_lifecycle(context);
         self.directories.handle_tick();
         if (self.needs_reconciliation(context) || self.buckets.may_differ_from_catalog)
             && self.start_loading(context)

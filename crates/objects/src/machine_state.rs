@@ -5,6 +5,7 @@ use zonemeta_protocol::codec::{self, Tagged};
 use zonemeta_protocol::{CommitStamp, RecoveryEpoch};
 use zonemeta_storage::StorageResult;
 
+use crate::lifecycle::ClockState;
 use crate::shard_time::ShardTime;
 
 /// What each proposal passes to the next leader.
@@ -35,6 +36,9 @@ pub(crate) struct StateExtension {
     pub stamp: CommitStamp,
     /// Above the stamp of every logged change.
     pub log_end: CommitStamp,
+    /// `None` while no bucket of the shard has a lifecycle rule.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lifecycle_clock: Option<ClockState>,
 }
 
 impl MachineState {

@@ -93,7 +93,12 @@ impl ObjectMachine {
         outcome: StoredOutcome,
         released: Vec<Location>,
     ) {
+        // Nobody can ask for the outcome of any other UUID, such as that of an expiry.
+        let is_request = rows::is_request_uuid(uuid);
         let (family, value) = if released.is_empty() {
+            if !is_request {
+                return;
+            }
             self.sweep.record_row(get_uuid_time_ms(uuid));
             (OUTCOME_FAMILY, codec::encode_stored(&outcome))
         } else {
@@ -102,7 +107,9 @@ impl ObjectMachine {
         };
         let (sequence, batch) = self.pipeline.open_proposal();
         batch.put_row(&rows::encode_outcome_key(family, position, uuid), &value);
-        self.in_flight_outcomes.insert_row((position.clone(), uuid), outcome, sequence);
-        self.outcome_filter.insert_uuid(uuid);
+        if is_request {
+            self.in_flight_outcomes.insert_row((position.clone(), uuid), outcome, sequence);
+            self.outcome_filter.insert_uuid(uuid);
+        }
     }
 }

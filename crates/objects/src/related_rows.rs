@@ -107,7 +107,7 @@ impl RelatedRows {
     }
 }
 
-fn read_preceding_version(
+pub(crate) fn read_preceding_version(
     reader: &dyn RowReader,
     position: &Position,
     version: u64,

@@ -3,6 +3,7 @@
 use zonemeta_protocol::{WriteFailure, WriteOutcome, declare_stored_types};
 
 use crate::change_feed::LogState;
+use crate::lifecycle::Progress;
 use crate::machine_state::{MachineState, StateExtension};
 use crate::reconciliation::ReconciledState;
 use crate::record_row::{StoredDigest, Trailer};
@@ -20,6 +21,7 @@ declare_stored_types!(
         Garbage,
         LogState,
         MachineState,
+        Progress,
         ReconciledState,
         StateExtension,
         RelocatedBytes,

@@ -29,6 +29,7 @@ impl ObjectMachine {
         let (version_base, metadata) = (evaluation.write.version_base, metadata.clone());
         let upload = UploadRow { upload_id, version_base, created_at, metadata, location_count: 0, size: 0 };
         self.write_upload_row(evaluation.position, &upload);
+        self.schedule_expiry(evaluation, created_at, |ages| ages.upload_ms);
         self.record_outcome(evaluation, build_outcome(upload_id), Vec::new())
     }
 

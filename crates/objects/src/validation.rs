@@ -4,8 +4,8 @@ use zonemeta_protocol::limits::{
     MAX_FILTERED_LOCATION_COUNT, MAX_KEY_BYTES, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, validate_range,
 };
 use zonemeta_protocol::{
-    BucketId, BulkScan, BulkScanKind, Error, KeyQuery, Mutation, Position, Rejection, ScanKind, ScanRequest,
-    ShardRequest, Uuid, decode_key,
+    BucketCommand, BucketId, BulkScan, BulkScanKind, Error, KeyQuery, LifecycleRule, Mutation, Position,
+    Rejection, ScanKind, ScanRequest, ShardRequest, Uuid, decode_key,
 };
 
 use crate::lookup::KeyWrite;
@@ -52,6 +52,9 @@ fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
             return validate_range("stripe_count", layout.stripe_count, 1, MAX_STRIPE_COUNT);
         }
         ShardRequest::Bucket(request) => {
+            if let BucketCommand::MergeDescriptor(descriptor) = &request.command {
+                LifecycleRule::validate_rules(&descriptor.settings.lifecycle_rules)?;
+            }
             return validate_range("stripe_count", request.layout.stripe_count, 1, MAX_STRIPE_COUNT);
         }
         ShardRequest::Reconcile(request) => {

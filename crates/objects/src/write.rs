@@ -97,7 +97,8 @@ impl ObjectMachine {
         let outcome = match request.get_write() {
             None => self.record_fence(request),
             Some(write) => {
-                let now = context.get_timestamp();
+                let now = self.get_write_time(context, position);
+                self.lifecycle.record_write(position, &write.mutation);
                 self.execute_write(&Evaluation { context, position, uuid, write, record, now }, rows)?
             }
         };

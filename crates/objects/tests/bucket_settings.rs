@@ -12,6 +12,7 @@ const VERSIONED: BucketSettings = BucketSettings {
     feed: None,
     is_initial: false,
     lifecycle_rules: Vec::new(),
+    version_base: 0,
     quota: None,
 };
 

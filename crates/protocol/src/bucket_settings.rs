@@ -24,6 +24,8 @@ pub struct BucketSettings {
     /// Whether the update is part of the bucket's creation. No shard accepts a write before it has these settings.
     pub is_initial: bool,
     pub lifecycle_rules: Vec<LifecycleRule>,
+    /// [`crate::BucketInfo::version_base`] once the bucket has had a rule, because no client signs an expiry.
+    pub version_base: u64,
     /// `None` without a limit.
     pub quota: Option<Quota>,
 }

@@ -3,17 +3,22 @@
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::limits::{
-    MAX_KEY_BYTES, MAX_LIFECYCLE_AGE_S, MAX_LIFECYCLE_PREFIX_BYTES, MAX_LIFECYCLE_RULE_COUNT, validate_range,
+    MAX_KEY_BYTES, MAX_LIFECYCLE_AGE_S, MAX_LIFECYCLE_ID_BYTES, MAX_LIFECYCLE_RULE_COUNT,
+    MAX_LIFECYCLE_TEXT_BYTES, validate_range,
 };
+use crate::position::has_prefix;
 use crate::{Error, codec};
 
-/// Bounds a rule without its prefix, in memory and in the tagged encoding.
-const RULE_OVERHEAD_BYTES: usize = 112;
+/// Bounds a rule without its ID and prefix, in memory and in the tagged encoding.
+const RULE_OVERHEAD_BYTES: usize = 136;
 
 /// Of several rules that cover a key, the shortest age applies. Requires the tagged encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LifecycleRule {
+    /// A label for people. It has no effect.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub id: String,
     /// The rule covers the keys that start with this.
     #[serde(skip_serializing_if = "String::is_empty")]
     pub prefix: String,
@@ -37,6 +42,7 @@ impl LifecycleRule {
         for (index, rule) in rules.iter().enumerate() {
             let name = format!("lifecycle_rules[{index}]");
             validate_range(&format!("{name}.prefix length in bytes"), rule.prefix.len(), 0, MAX_KEY_BYTES)?;
+            validate_range(&format!("{name}.id length in bytes"), rule.id.len(), 0, MAX_LIFECYCLE_ID_BYTES)?;
             let ages = [
                 ("expire_after_s", rule.expire_after_s),
                 ("noncurrent_after_s", rule.noncurrent_after_s),
@@ -51,17 +57,44 @@ impl LifecycleRule {
                 )));
             }
         }
-        let prefix_bytes = rules.iter().map(|rule| rule.prefix.len()).sum();
+        let text_bytes = rules.iter().map(|rule| rule.id.len() + rule.prefix.len()).sum();
         validate_range(
-            "the total prefix bytes of lifecycle_rules",
-            prefix_bytes,
+            "the total id and prefix bytes of lifecycle_rules",
+            text_bytes,
             0,
-            MAX_LIFECYCLE_PREFIX_BYTES,
+            MAX_LIFECYCLE_TEXT_BYTES,
         )
     }
 
     pub fn estimate_size_bytes(rules: &[LifecycleRule]) -> usize {
-        rules.iter().map(|rule| RULE_OVERHEAD_BYTES + rule.prefix.len()).sum()
+        rules.iter().map(|rule| RULE_OVERHEAD_BYTES + rule.id.len() + rule.prefix.len()).sum()
+    }
+}
+
+/// The shortest ages among the rules that cover a key and are not paused. `u64::MAX` stands for none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LifecycleAges {
+    pub record_ms: u64,
+    pub noncurrent_ms: u64,
+    pub upload_ms: u64,
+}
+
+impl LifecycleAges {
+    /// `encoded_key` is the result of [`crate::encode_key`].
+    pub fn from_encoded_key(rules: &[LifecycleRule], encoded_key: &[u8]) -> LifecycleAges {
+        let mut ages = LifecycleAges { record_ms: u64::MAX, noncurrent_ms: u64::MAX, upload_ms: u64::MAX };
+        let convert_age = |age_s: Option<u64>| age_s.map_or(u64::MAX, |age_s| age_s.saturating_mul(1000));
+        for rule in rules.iter().filter(|rule| !rule.is_paused && has_prefix(encoded_key, &rule.prefix)) {
+            ages.record_ms = ages.record_ms.min(convert_age(rule.expire_after_s));
+            ages.noncurrent_ms = ages.noncurrent_ms.min(convert_age(rule.noncurrent_after_s));
+            ages.upload_ms = ages.upload_ms.min(convert_age(rule.abort_uploads_after_s));
+        }
+        ages
+    }
+
+    /// Returns the age at which a delete marker is removed if it is the only version of its key.
+    pub fn get_marker_ms(&self) -> u64 {
+        self.record_ms.min(self.noncurrent_ms)
     }
 }
 

@@ -31,8 +31,9 @@ pub const MAX_STRIPE_COUNT: u16 = 1024;
 pub const MAX_STRIPE_DEPTH: u8 = 16;
 pub const MAX_CHANGE_RETENTION_S: u64 = 366 * 24 * 3600;
 pub const MAX_LIFECYCLE_RULE_COUNT: usize = 100;
-/// The prefixes of one bucket's rules together.
-pub const MAX_LIFECYCLE_PREFIX_BYTES: usize = 4 << 10;
+pub const MAX_LIFECYCLE_ID_BYTES: usize = 255;
+/// The IDs and prefixes of one bucket's rules together.
+pub const MAX_LIFECYCLE_TEXT_BYTES: usize = 8 << 10;
 pub const MAX_LIFECYCLE_AGE_S: u64 = 100 * 366 * 24 * 3600;
 pub const MAX_PAGE_ENTRIES: u32 = 1000;
 /// The highest [`crate::ScanRequest::max_content_bytes`].

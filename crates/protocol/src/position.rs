@@ -23,6 +23,11 @@ pub fn encode_key(key: &str) -> Vec<u8> {
     key.bytes().map(encode_byte).collect()
 }
 
+/// Whether the key that encodes to `encoded_key` starts with `prefix`.
+pub(crate) fn has_prefix(encoded_key: &[u8], prefix: &str) -> bool {
+    prefix.bytes().map(encode_byte).eq(encoded_key.iter().copied().take(prefix.len()))
+}
+
 /// No byte of UTF-8 wraps, and an overflow check would prevent vectorization.
 fn encode_byte(byte: u8) -> u8 {
     byte.wrapping_add(1)

@@ -8,7 +8,6 @@
 //! | | 2 | Recovery epochs |
 //! | | 3 | Cluster settings |
 //! | | 4 | Usage counters |
-//! | | 5 | The progress of lifecycle rules |
 //! | | 6 | The log of changes, by stamp |
 //! | [`SHARD_FAMILY`] of the controller | 32 to 35 | Bucket settings |
 //! | | 36 to 39 | Garbage holds and cluster settings |

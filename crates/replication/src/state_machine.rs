@@ -72,6 +72,8 @@ pub struct MachineEffects {
     pub reads: Vec<ReadJob>,
     /// Like `reads`, except for those that are passed to [`StateMachine::handle_failed_read`].
     pub request_reads: Vec<RequestRead>,
+    /// Like `reads`, at the low priority of bulk jobs. Each should read a few megabytes.
+    pub bulk_reads: Vec<ReadJob>,
     /// Operations for the node's own client. Their results are discarded.
     pub operations: Vec<Operation>,
 }
@@ -100,6 +102,8 @@ impl MachineContext<'_> {
     }
 }
 
+/// Except in `handle_applied`, the engine holds exactly the proposals that were reported as applied.
+///
 /// An error from any method stops the node.
 pub trait StateMachine: Send {
     /// Called only for a leader. Its answer is sent only if a commit or a round has confirmed that since `request`
@@ -154,6 +158,11 @@ pub trait StateMachine: Send {
 
     /// Returns how many shards have recently had no leader that reports to this machine.
     fn get_unreported_count(&self) -> usize {
+        0
+    }
+
+    /// Returns for how long a lifecycle rule may have had something to expire.
+    fn get_lifecycle_lag_ms(&self) -> u64 {
         0
     }
 

@@ -12,6 +12,7 @@ mod conditions;
 mod conversion;
 mod gateway;
 mod headers;
+mod lifecycle;
 mod listing;
 mod objects;
 mod request_filter;

@@ -109,6 +109,8 @@ fn find_supported_names(operation: &str) -> Option<(Names, &'static [Names])> {
         "GetBucketLocation" => ("location", &[]),
         "GetBucketVersioning" => ("versioning", &[]),
         "PutBucketVersioning" => ("versioning", &[CHECKSUM_HEADERS]),
+        "GetBucketLifecycleConfiguration" | "DeleteBucketLifecycle" => ("lifecycle", &[]),
+        "PutBucketLifecycleConfiguration" => ("lifecycle", &[CHECKSUM_HEADERS]),
         "ListBuckets" => ("prefix max-buckets continuation-token", &[]),
         "GetObject" | "HeadObject" => (
             "versionId response-cache-control response-content-disposition response-content-encoding \

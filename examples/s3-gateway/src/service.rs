@@ -46,6 +46,29 @@ impl S3 for Gateway {
         self.handle_put_versioning(request.input).await.map(S3Response::new)
     }
 
+    async fn get_bucket_lifecycle_configuration(
+        &self,
+        request: S3Request<GetBucketLifecycleConfigurationInput>,
+    ) -> Reply<GetBucketLifecycleConfigurationOutput> {
+        self.handle_get_lifecycle(&request.input.bucket).await.map(S3Response::new)
+    }
+
+    async fn put_bucket_lifecycle_configuration(
+        &self,
+        request: S3Request<PutBucketLifecycleConfigurationInput>,
+    ) -> Reply<PutBucketLifecycleConfigurationOutput> {
+        self.handle_put_lifecycle(request.input).await.map(|()| S3Response::new(Default::default()))
+    }
+
+    async fn delete_bucket_lifecycle(
+        &self,
+        request: S3Request<DeleteBucketLifecycleInput>,
+    ) -> Reply<DeleteBucketLifecycleOutput> {
+        self.replace_rules(&request.input.bucket, Vec::new())
+            .await
+            .map(|()| S3Response::new(Default::default()))
+    }
+
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
         self.handle_get_object(request.input, &request.headers).await
     }

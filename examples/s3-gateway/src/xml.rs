@@ -23,6 +23,7 @@ impl XmlBody {
             "CompleteMultipartUpload" => &["Part"],
             "CreateBucket" => &["LocationConstraint"],
             "DeleteObjects" => &["Object", "Quiet"],
+            "PutBucketLifecycleConfiguration" => &["Rule"],
             "PutBucketVersioning" => &["MfaDelete", "Status"],
             _ => return Ok(()),
         };
@@ -35,7 +36,7 @@ impl XmlBody {
                 Event::Start(element) => {
                     depth += 1;
                     let name = String::from_utf8_lossy(element.name().0);
-                    is_in_key = name == "Key";
+                    is_in_key = name == "Key" || name == "Prefix";
                     // s3s skips an unknown child of the root, and refuses an unknown element below that.
                     if depth == 2 && !supported_names.contains(&&*name) {
                         return Err(s3_error!(

@@ -105,7 +105,8 @@ class Client:
         lifecycle_rules: Sequence[types.LifecycleRule] = (),
         quota: types.Quota | None = None,
     ) -> None:
-        body = {"bucket": bucket, "stripe_count": stripe_count, "stripe_depth": stripe_depth, "versioning": versioning}
+        body: dict[str, Any] = {"bucket": bucket, "stripe_count": stripe_count, "stripe_depth": stripe_depth}
+        body["versioning"] = versioning
         # A node of 0.3.0 refuses these fields.
         settings = {"change_retention_s": change_retention_s, "lifecycle_rules": lifecycle_rules, "quota": quota}
         body.update({name: value for name, value in settings.items() if value})
@@ -128,7 +129,7 @@ class Client:
         `versioning` can be turned on, and not off. A `change_retention_s` of 0 turns the change feed off.
         `lifecycle_rules` replaces all rules, and `quota` both limits, so `[]` and `Quota()` remove them.
         """
-        body = {"bucket": bucket, "versioning": versioning, "change_retention_s": change_retention_s}
+        body: dict[str, Any] = {"bucket": bucket, "versioning": versioning, "change_retention_s": change_retention_s}
         body.update({"lifecycle_rules": lifecycle_rules, "quota": quota})
         return self._execute_request("update_bucket", Request(body, is_write=True), types.Bucket)
 

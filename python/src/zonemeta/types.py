@@ -75,6 +75,7 @@ class LifecycleRule(Struct, frozen=True, omit_defaults=True):
     noncurrent_after_s: int | None = None
     abort_uploads_after_s: int | None = None
     is_paused: bool = False
+    id: str = ""
 
 
 class Quota(Struct, frozen=True, omit_defaults=True):

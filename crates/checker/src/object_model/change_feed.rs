@@ -61,7 +61,7 @@ pub fn check_change_feed(
 }
 
 /// Whether the committed write `step` can have caused `change`.
-fn is_caused_by(change: &Change, step: &Step<'_>) -> bool {
+pub(super) fn is_caused_by(change: &Change, step: &Step<'_>) -> bool {
     let Observation::Write { mutation, result: WriteResult::Committed { version, revision }, .. } =
         &step.observation
     else {

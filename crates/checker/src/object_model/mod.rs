@@ -7,6 +7,7 @@
 mod change_feed;
 mod garbage;
 mod holds;
+mod lifecycle;
 mod observation;
 mod scans;
 mod search;
@@ -21,6 +22,7 @@ use zonemeta_protocol::{
 
 pub use self::change_feed::*;
 pub use self::holds::check_garbage_holds;
+pub use self::lifecycle::{LifecycleExpectation, check_lifecycle};
 pub use self::observation::get_request_id;
 use self::observation::{Observation, Step, collect_steps};
 pub use self::scans::{CompletedScan, check_scans};

@@ -23,6 +23,7 @@ mod http_backlog;
 mod http_buckets;
 mod http_limits;
 mod http_objects;
+mod lifecycle;
 mod membership;
 mod memory_limit;
 mod monitoring;

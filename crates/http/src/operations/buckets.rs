@@ -75,10 +75,10 @@ convert_fields! {
         lifecycle_rules, quota
     }
     LifecycleRule => proto::LifecycleRule {
-        prefix, expire_after_s, noncurrent_after_s, abort_uploads_after_s, is_paused
+        id, prefix, expire_after_s, noncurrent_after_s, abort_uploads_after_s, is_paused
     }
     proto::LifecycleRule => LifecycleRule {
-        prefix, expire_after_s, noncurrent_after_s, abort_uploads_after_s, is_paused
+        id, prefix, expire_after_s, noncurrent_after_s, abort_uploads_after_s, is_paused
     }
     Quota => proto::Quota { max_objects, max_bytes }
     proto::Quota => Quota { max_objects, max_bytes }

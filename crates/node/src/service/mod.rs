@@ -95,6 +95,7 @@ impl Service {
                 signing_key: node.derive_signing_key(),
                 memory: node.request_memory.clone(),
                 log_budget: node.change_log_budget.clone(),
+                lifecycle_pacer: node.lifecycle_pacer.clone(),
             };
             Box::new(ObjectMachine::new(descriptor, state, settings)?)
         };
@@ -120,6 +121,10 @@ impl Service {
 
     pub fn get_unreported_count(&self) -> usize {
         self.machine.get_unreported_count()
+    }
+
+    pub fn get_lifecycle_lag_ms(&self) -> u64 {
+        self.machine.get_lifecycle_lag_ms()
     }
 
     pub fn count_holds(&self) -> HoldCounts {

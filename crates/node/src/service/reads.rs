@@ -25,6 +25,16 @@ impl Service {
                 Ok(JobResult::Read { shard_id, service_id, output: catch_damage(read(engine))?, permit })
             }));
         }
+        for read in self.machine_effects.bulk_reads.drain(..) {
+            effect_buffer.bulk_reads.queue_background_job(Box::new(move |engine| {
+                Ok(JobResult::Read {
+                    shard_id,
+                    service_id,
+                    output: catch_damage(read(engine))?,
+                    permit: None,
+                })
+            }));
+        }
         for read in self.machine_effects.request_reads.drain(..) {
             // The caller is gone if it was rejected while no quorum answered.
             let (flow, queue_deadline) = match self.callers.get(&read.reply_id) {

@@ -90,6 +90,7 @@ pub(crate) struct NodeContext {
     pub rebuild: Rebuild,
     pub request_memory: zonemeta_objects::RequestMemory,
     pub change_log_budget: zonemeta_objects::ChangeLogBudget,
+    pub lifecycle_pacer: zonemeta_objects::LifecyclePacer,
     pub checkpoints: Arc<CheckpointCounters>,
     /// By worker, the first change sequence that its replicas may have to export.
     pub retained_sequences: Vec<AtomicU64>,

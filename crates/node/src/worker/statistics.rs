@@ -33,6 +33,10 @@ pub struct WorkerStatistics {
     pub unreported_count: u64,
     /// Only the controller's leader has any.
     pub hold_counts: zonemeta_protocol::HoldCounts,
+    /// The longest time for which a lifecycle rule may have had something to expire in a shard that the worker leads.
+    pub lifecycle_lag_ms: u64,
+    /// Of the whole node, since the start.
+    pub lifecycle_expiry_count: u64,
     /// Whether the worker's recent reports to the controller are unanswered.
     pub is_controller_silent: bool,
     /// Since the start. The host counts rejections, because it makes some of them itself.
@@ -79,6 +83,8 @@ impl Worker {
             }),
             unreported_count: controller.map_or(0, Shard::get_unreported_count) as u64,
             hold_counts: controller.map(Shard::count_holds).unwrap_or_default(),
+            lifecycle_lag_ms: self.shards.values().map(Shard::get_lifecycle_lag_ms).max().unwrap_or(0),
+            lifecycle_expiry_count: self.node.lifecycle_pacer.get_expiry_count(),
             is_controller_silent: self.is_controller_silent(),
             traffic: self.effect_buffer.traffic,
             rejection_counts: self.effect_buffer.rejection_counts,

@@ -61,6 +61,7 @@ impl Shard {
             signing_key: SigningKey::default(),
             memory: Default::default(),
             log_budget: Default::default(),
+            lifecycle_pacer: zonemeta_objects::LifecyclePacer::new(1),
         };
         Shard {
             machine: ObjectMachine::new(&descriptor, &[], settings.clone()).unwrap(),
@@ -99,6 +100,7 @@ impl Shard {
         };
         let result = call(&mut self.machine, &mut context);
         self.read_jobs.extend(effects.reads);
+        self.read_jobs.extend(effects.bulk_reads);
         for RequestRead { snapshot, mut function, .. } in effects.request_reads {
             self.read_jobs.push(Box::new(move |reader| function(snapshot.as_deref().unwrap_or(reader))));
         }
@@ -114,6 +116,10 @@ impl Shard {
         let reply_id = ReplyId(self.last_reply_id);
         self.call_machine(|machine, context| machine.handle_request(context, reply_id, request)).unwrap();
         reply_id
+    }
+
+    pub fn get_machine(&self) -> &ObjectMachine {
+        &self.machine
     }
 
     pub fn take_proposals(&mut self) {

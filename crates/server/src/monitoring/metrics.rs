@@ -49,6 +49,8 @@ pub(crate) struct Metrics {
     unreported_shards: Gauge,
     controller_silent: Gauge,
     garbage_holds: Family<[(&'static str, &'static str); 1], Gauge>,
+    lifecycle_lag: Gauge,
+    lifecycle_expiries: Counter,
     disk_total_bytes: Gauge,
     disk_available_bytes: Gauge,
     damaged_ranges: Gauge,
@@ -162,6 +164,11 @@ impl Metrics {
             ("ready", "1 if /health answers 200"),
         ]
         .map(|(name, help)| register_metric(&mut registry, name, help));
+        let lifecycle_lag = register_metric(
+            &mut registry,
+            "lifecycle_lag_seconds",
+            "For how long something may have been due in a shard that this node leads",
+        );
         let mut register_counter = |name, help| register_metric::<Counter>(&mut registry, name, help);
         Metrics {
             requests: register_counter("requests", "Native requests received"),
@@ -184,6 +191,11 @@ impl Metrics {
                 "catch_up_bytes",
                 "Size of the entries received as paced catch-up",
             ),
+            lifecycle_expiries: register_counter(
+                "lifecycle_expiries",
+                "Versions and uploads that lifecycle rules expired",
+            ),
+            lifecycle_lag,
             background_budget,
             network_delay,
             clock_error,
@@ -252,6 +264,8 @@ impl Metrics {
         self.unreported_shards.inc_by(statistics.unreported_count as i64 - previous.unreported_count as i64);
         if worker_index == 0 {
             self.controller_silent.set(statistics.is_controller_silent.into());
+            self.lifecycle_expiries
+                .inc_by(statistics.lifecycle_expiry_count - previous.lifecycle_expiry_count);
         }
         for (index, label) in AdmissionLimit::LABELS.into_iter().enumerate() {
             let increase = statistics.rejection_counts[index] - previous.rejection_counts[index];
@@ -271,6 +285,8 @@ impl Metrics {
         let mut traffic = self.traffic.lock().unwrap();
         *traffic = traffic.combine_counts(increase, u64::saturating_add);
         workers[worker_index] = Some((read_monotonic_clock(), statistics));
+        let lag_ms = workers.iter().flatten().map(|(_, statistics)| statistics.lifecycle_lag_ms).max();
+        self.lifecycle_lag.set((lag_ms.unwrap_or(0) / 1000) as i64);
     }
 
     pub fn get_traffic(&self) -> Traffic {

@@ -17,7 +17,7 @@ use crate::world::{CheckResult, World};
 
 const MAX_CONSUMER_COUNT: usize = 5;
 /// No change expires within a run.
-const LONG_RETENTION_S: u64 = 3600;
+pub(super) const LONG_RETENTION_S: u64 = 3600;
 /// Longer than the timeout of any read.
 const DRAIN_TIMEOUT: Nanos = 10 * SECOND;
 

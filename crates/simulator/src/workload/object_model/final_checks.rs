@@ -12,7 +12,7 @@ use zonemeta_protocol::{
 };
 
 use super::operations::build_write;
-use super::{RECREATED_BUCKET, UPDATED_BUCKET};
+use super::{EXPIRING_BUCKET, RECREATED_BUCKET, UPDATED_BUCKET};
 use crate::time::{Nanos, SECOND};
 use crate::world::{CheckResult, World};
 
@@ -40,6 +40,7 @@ impl World {
             let request_id = get_request_id(&write).expect("every write has a request ID").clone();
             self.fetch_output(Operation::GetOutcome { request_id })?;
         }
+        let expired_until = self.finish_expiry()?;
         let change_pages = self.check_consumers()?;
         for index in 0..self.model.buckets.len() {
             let name = self.model.buckets[index].name;
@@ -52,6 +53,11 @@ impl World {
             // Faults can delay the upgrade of a node until the end of the run.
             history.upgraded_at.0 = self.scenario.upgrade_time.map_or(0, |_| u64::MAX);
             history.final_contents = contents.clone();
+            if name == EXPIRING_BUCKET {
+                // The reference model has no expiry.
+                change_pages.iter().try_for_each(|pages| self.check_expiries(index, pages, expired_until))?;
+                continue;
+            }
             let describe_violation = |violation| format!("bucket {name}: {violation}");
             let report = check_object_model(history).map_err(describe_violation)?;
             let held_count =

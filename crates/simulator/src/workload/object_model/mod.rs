@@ -4,6 +4,7 @@
 mod change_feed;
 mod final_checks;
 mod holds;
+mod lifecycle;
 mod operations;
 mod scans;
 
@@ -24,7 +25,10 @@ use crate::time::ORIGIN_WALL_MS;
 const RECREATED_BUCKET: &str = "model-recreated";
 /// Gets versioning under load.
 const UPDATED_BUCKET: &str = "model-updated";
-const BUCKET_NAMES: [&str; 4] = ["model-versioned", "model-unversioned", RECREATED_BUCKET, UPDATED_BUCKET];
+/// Has lifecycle rules, and exists only in runs that read the whole change feed.
+const EXPIRING_BUCKET: &str = "model-expiring";
+const BUCKET_NAMES: [&str; 5] =
+    ["model-versioned", "model-unversioned", RECREATED_BUCKET, UPDATED_BUCKET, EXPIRING_BUCKET];
 const KEYS: [&str; 3] = ["a", "a/1", "b"];
 
 /// What results have revealed about a key. Much of it is stale, so that writes also fail.
@@ -42,6 +46,7 @@ struct ModelBucket {
     is_created: bool,
     scans: Vec<zonemeta_checker::CompletedScan>,
     change_retention_s: u64,
+    lifecycle_rules: Vec<zonemeta_protocol::LifecycleRule>,
     /// Updates start once the history has this many calls.
     first_update_index: Option<usize>,
     keys: BTreeMap<String, KnownKey>,
@@ -67,6 +72,7 @@ impl ModelBucket {
             versioning: self.history.is_versioned,
             stripe_depth: 1,
             change_retention_s: self.change_retention_s,
+            lifecycle_rules: self.lifecycle_rules.clone().into(),
             ..BucketOptions::default()
         };
         Operation::CreateBucket {
@@ -129,7 +135,8 @@ impl ModelWorkload {
     pub fn generate(scenario: &Scenario, random: &mut Random) -> ModelWorkload {
         let feed = FeedWorkload::generate(scenario, random);
         let mut buckets = Vec::new();
-        for (name, is_versioned) in BUCKET_NAMES.into_iter().zip([true, false, random.draw_bool(0.5), false])
+        for (name, is_versioned) in
+            BUCKET_NAMES.into_iter().zip([true, false, random.draw_bool(0.5), false, random.draw_bool(0.7)])
         {
             let start_time = Timestamp(ORIGIN_WALL_MS / 2);
             let history = BucketHistory { is_versioned, start_time, ..BucketHistory::default() };
@@ -139,11 +146,17 @@ impl ModelWorkload {
                 is_created: false,
                 scans: Vec::new(),
                 change_retention_s: feed.retention_s,
+                lifecycle_rules: if name == EXPIRING_BUCKET {
+                    lifecycle::generate_rules(random)
+                } else {
+                    Vec::new()
+                },
                 first_update_index: (name == UPDATED_BUCKET).then(|| random.choose_item(&[0, 30, 100, 300])),
                 keys: BTreeMap::new(),
                 garbage_ids: Vec::new(),
             };
-            buckets.extend(random.draw_bool(0.4).then_some(bucket));
+            let is_possible = name != EXPIRING_BUCKET || feed.retention_s == change_feed::LONG_RETENTION_S;
+            buckets.extend((is_possible && random.draw_bool(0.4)).then_some(bucket));
         }
         ModelWorkload { buckets, feed, holds: HoldWorkload::generate(random), ..ModelWorkload::default() }
     }

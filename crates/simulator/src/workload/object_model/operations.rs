@@ -8,7 +8,7 @@ use zonemeta_protocol::{
     RequestId, Timestamp, UploadCompletion, WriteTarget, build_uuid,
 };
 
-use super::{KEYS, KnownKey, ModelBucket, ModelWorkload, RECREATED_BUCKET};
+use super::{EXPIRING_BUCKET, KEYS, KnownKey, ModelBucket, ModelWorkload, RECREATED_BUCKET};
 use crate::random::Random;
 use crate::time::ORIGIN_WALL_MS;
 
@@ -30,6 +30,11 @@ impl ModelWorkload {
         }
         let is_recreated = bucket.name == RECREATED_BUCKET;
         let key = random.choose_item(&KEYS[..if is_recreated { 1 } else { KEYS.len() }]);
+        let key = &if bucket.name == EXPIRING_BUCKET {
+            super::lifecycle::generate_key(random)
+        } else {
+            key.to_owned()
+        }[..];
         let is_updated = bucket.first_update_index.is_some_and(|index| bucket.history.calls.len() >= index);
         match random.draw_index(100) {
             0..50 if !bucket.is_created => return bucket.build_creation(random),
