@@ -96,6 +96,18 @@ install_promtool() {
     }
 }
 
+# For the test of a backup on S3: SeaweedFS, from conda-forge. Debian has no small S3 server.
+install_s3_server() {
+    local directory=$PWD/target/seaweedfs manager
+    export PATH="$PATH:$directory/bin"
+    for manager in micromamba mamba conda; do
+        if ! has_command weed && has_command "$manager"; then
+            "$manager" create --yes --quiet --prefix "$directory" --override-channels --channel conda-forge seaweedfs=4.18 >&2
+        fi
+    done
+    has_command weed
+}
+
 # For the Go example.
 install_go_dependencies() {
     local packages=()

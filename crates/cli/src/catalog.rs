@@ -62,9 +62,18 @@ pub async fn extend_bucket_retention(client: &Client, layout: BucketLayout) {
 
 /// Returns every entry, also those without a current bucket. One that changes meanwhile has its latest version last.
 pub async fn list_entries(client: &Client, options: Options) -> Result<Vec<CatalogEntry>> {
+    list_changed_entries(client, options, 0).await
+}
+
+/// Like [`list_entries`], for the entries with a version above `catalog_version`.
+pub async fn list_changed_entries(
+    client: &Client,
+    options: Options,
+    catalog_version: u64,
+) -> Result<Vec<CatalogEntry>> {
     let mut entries: Vec<CatalogEntry> = Vec::new();
     loop {
-        let after_version = entries.last().map_or(0, |entry| entry.version);
+        let after_version = entries.last().map_or(catalog_version, |entry| entry.version);
         match call_controller(client, options, ControlRequest::ListChanges { after_version }).await? {
             ControlResponse::Entries(page) if page.is_empty() => return Ok(entries),
             ControlResponse::Entries(page) => entries.extend(page),

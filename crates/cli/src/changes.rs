@@ -40,8 +40,8 @@ pub async fn print_changes(session: &Session, arguments: ChangesArguments) -> Re
         partition,
         cursor,
         start_time,
-        max_changes: None,
         wait_ms,
+        ..ReadChanges::default()
     });
     loop {
         let page = match reader.fetch_page().await {

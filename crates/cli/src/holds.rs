@@ -1,8 +1,9 @@
 //! `zonemeta admin holds`.
 
 use anyhow::Result;
-use zonemeta_protocol::{CreateGarbageHold, Error, GarbageHold, MAX_HOLD_DURATION_S, Output};
+use zonemeta_protocol::{CreateGarbageHold, Error, GarbageHold, HoldState, MAX_HOLD_DURATION_S, Output};
 
+use crate::backup::RESTORE_HOLD_PREFIX;
 use crate::output::format_table_with_header;
 use crate::session::Session;
 
@@ -34,6 +35,8 @@ pub enum HoldCommand {
         #[arg(long)]
         accept_data_loss: bool,
     },
+    /// After `zonemeta restore`: state that its source cluster serves nobody any more, so that this one lists garbage
+    RetireSource,
 }
 
 pub async fn run_hold_command(session: &Session, command: HoldCommand) -> Result<()> {
@@ -44,8 +47,26 @@ pub async fn run_hold_command(session: &Session, command: HoldCommand) -> Result
             let text = format_holds(&listing.holds);
             return session.print_result(Output::GarbageHolds(listing), &text);
         }
+        HoldCommand::RetireSource => {
+            let mut holds = client.list_garbage_holds().await?.holds;
+            holds.retain(|hold| {
+                hold.name.starts_with(RESTORE_HOLD_PREFIX) && hold.state != HoldState::Released
+            });
+            for hold in &holds {
+                client.release_garbage_hold(hold.hold_id).await?;
+            }
+            return session
+                .print_result(Output::Done, &format!("Released {} holds of restores", holds.len()));
+        }
         HoldCommand::Create { name, duration, buckets } => {
-            client.create_garbage_hold(CreateGarbageHold { name, duration_s: duration, buckets }).await?
+            client
+                .create_garbage_hold(CreateGarbageHold {
+                    name,
+                    duration_s: duration,
+                    buckets,
+                    ..Default::default()
+                })
+                .await?
         }
         HoldCommand::Renew { hold_id, is_final } => client.renew_garbage_hold(hold_id, is_final).await?,
         HoldCommand::Release { hold_id, accept_data_loss: false } => {

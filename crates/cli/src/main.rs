@@ -88,6 +88,10 @@ enum Command {
         /// The name of the operation, such as batch_put_objects
         operation: String,
     },
+    /// Back up all buckets to a directory or to S3, for a restore to a point in time
+    Backup(backup::BackupArguments),
+    /// Restore a backup into an empty cluster, or undo changes in the cluster that it is from
+    Restore(backup::RestoreArguments),
     /// Write buckets and their objects as JSON Lines
     Export(backup::ExportArguments),
     /// Create the buckets and objects of a JSON Lines file
@@ -193,6 +197,8 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         Command::Upload(command) => uploads::run_upload_command(&session.await?, command).await,
         Command::Garbage(command) => garbage::run_garbage_command(&session.await?, command).await,
         Command::Call { operation } => call::call_operation(&session.await?, &operation).await,
+        Command::Backup(arguments) => backup::run_backup(&session.await?, arguments).await,
+        Command::Restore(arguments) => backup::run_restore(&session.await?, arguments).await,
         Command::Export(arguments) => backup::export_objects(&session.await?, arguments).await,
         Command::Import(arguments) => backup::import_objects(&session.await?, arguments).await,
         Command::Status(arguments) => status::print_status(&session.await?, &arguments).await,

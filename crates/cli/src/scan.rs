@@ -54,7 +54,7 @@ pub struct ScanOptions {
     concurrency: u16,
 }
 
-fn parse_time(text: &str) -> serde_json::Result<Timestamp> {
+pub fn parse_time(text: &str) -> serde_json::Result<Timestamp> {
     serde_json::from_value(text.into())
 }
 

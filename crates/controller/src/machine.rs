@@ -330,6 +330,11 @@ impl ControlMachine {
                 validate_range("max_version_counter", *max_version_counter, 0, MAX_INTEGER)?;
                 (name, catalog.decide_deletion(name, *bucket_id, *attempt, *is_empty, *max_version_counter))
             }
+            ControlRequest::PurgeBucket { name, bucket_id, .. }
+                if self.retention.is_needed_by_backup(&catalog.get_entry(name), *bucket_id) =>
+            {
+                (name, None)
+            }
             ControlRequest::PurgeBucket { name, bucket_id, horizon_ms, used_end_ms, used_times } => {
                 validate_range("horizon_ms", *horizon_ms, 0, context.median_clock.latest_ms)?;
                 validate_range("used_end_ms", *used_end_ms, 0, *horizon_ms)?;

@@ -16,7 +16,7 @@ use crate::topology::{MapChange, Subject};
 declare_stored_types!(
     "rows",
     [Counters, MapChange, Subject, RetentionState, StoredHold],
-    nested_enums = [HoldState, NodeMode]
+    nested_enums = [zonemeta_protocol::HoldKind, HoldState, NodeMode]
 );
 
 const SETTINGS_KIND: u8 = 1;

@@ -1,7 +1,7 @@
 //! Checks and starts the scans of bulk jobs.
 
 use zonemeta_protocol::limits::MAX_SCAN_CONTENT_BYTES;
-use zonemeta_protocol::{BulkScan, BulkScanKind, Feature, Rejection, Reply, Timestamp};
+use zonemeta_protocol::{BulkPage, BulkScan, BulkScanKind, Feature, Rejection, Reply, Timestamp};
 use zonemeta_replication::{MachineContext, ReplyId};
 
 use crate::garbage::{GarbageForm, GarbageRequest};
@@ -26,14 +26,11 @@ impl ObjectMachine {
         match kind {
             BulkScanKind::Objects(mut filter) => {
                 range.end = range.end.min(self.range.end.clone());
+                let stamp = self.commit_clock.get_next_stamp();
                 let job = self.memory.build_reply_job(reply_id, move |reader| {
                     filter.volume_ids.sort_unstable();
-                    Ok(Reply::BulkPage(Box::new(read_object_page(
-                        reader,
-                        &range,
-                        &filter,
-                        max_rows as usize,
-                    )?)))
+                    let page = read_object_page(reader, &range, &filter, max_rows as usize)?;
+                    Ok(Reply::BulkPage(Box::new(BulkPage { stamp, ..page })))
                 });
                 start_snapshot_read(context, reply_id, job);
             }

@@ -195,7 +195,13 @@ fn take_reply(page: &mut DueGarbage, form: GarbageForm) -> StorageResult<Reply> 
     if let GarbageForm::Bulk(bucket_id) = form {
         let mut deleted_bucket_ids = Vec::from_iter(rows.iter().map(BulkRow::get_bucket_id).chain(bucket_id));
         deleted_bucket_ids.dedup();
-        let page = BulkPage { rows, reached, scanned_count: page.scanned_count, deleted_bucket_ids };
+        let page = BulkPage {
+            rows,
+            reached,
+            scanned_count: page.scanned_count,
+            deleted_bucket_ids,
+            ..BulkPage::default()
+        };
         return Ok(Reply::BulkPage(Box::new(page)));
     }
     let entries = rows.into_iter().map(|row| {

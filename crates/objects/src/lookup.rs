@@ -59,6 +59,8 @@ impl KeyRequest {
 pub(crate) struct KeyWrite {
     pub condition: Condition,
     pub mutation: Mutation,
+    /// Of a [`Mutation::Restore`], whose `mutation` is a put.
+    pub hold_id: Option<u64>,
     pub version_base: u64,
     pub is_versioned: bool,
     /// Whether the signature of the request covers its bucket ID, stripes, `version_base` and `is_versioned`.

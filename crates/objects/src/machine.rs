@@ -8,8 +8,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{
-    BucketCommand, KeyQuery, Position, PositionRange, RecoveryEpoch, Rejection, Reply, ScanKind, ScanRequest,
-    ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, WriteRequest,
+    BucketCommand, KeyQuery, Mutation, Position, PositionRange, RecoveryEpoch, Rejection, Reply, ScanKind,
+    ScanRequest, ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, WriteRequest,
 };
 use zonemeta_replication::{
     MachineContext, MachineEffects, Proposal, ReadOutput, ReplyId, RequestRead, RequestReadFunction,
@@ -339,9 +339,14 @@ impl ObjectMachine {
                 if is_signed && is_versioned {
                     self.merge_signed_versioning(bucket_id, signature.stripes);
                 }
+                let (mutation, hold_id) = match mutation {
+                    Mutation::Restore { hold_id, content } => (Mutation::Put(*content), Some(hold_id)),
+                    mutation => (mutation, None),
+                };
                 let action = KeyAction::Write(KeyWrite {
                     condition,
                     mutation,
+                    hold_id,
                     version_base,
                     is_versioned,
                     is_signed,

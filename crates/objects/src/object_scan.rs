@@ -233,6 +233,6 @@ impl ObjectScan<'_> {
             rows.push(BulkRow { position, content });
         }
         let (reached, scanned_count) = (Position(self.end.into()), self.scanned_count);
-        Ok(BulkPage { rows, reached, scanned_count, deleted_bucket_ids: Vec::new() })
+        Ok(BulkPage { rows, reached, scanned_count, ..BulkPage::default() })
     }
 }

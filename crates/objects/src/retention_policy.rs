@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::codec::Tagged;
 use zonemeta_protocol::{
-    BucketId, ControlRequest, Feature, HoldScope, Position, Reply, RetentionPeriods, RetentionPolicy,
-    STRIPE_PREFIX_BYTES, SetRetention, codec,
+    BucketId, CommitStamp, ControlRequest, Feature, HoldScope, Position, Reply, RetentionPeriods,
+    RetentionPolicy, STRIPE_PREFIX_BYTES, SetRetention, codec,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{RowReader, StorageResult};
@@ -26,6 +26,13 @@ pub(crate) struct StoredPolicy {
     periods: RetentionPeriods,
     /// By hold ID.
     holds: BTreeMap<u64, StartedHold>,
+    /// While there is a backup hold: the stamp from which the shard has logged the changes of all buckets.
+    #[serde(default)]
+    pub complete_log_start: Option<CommitStamp>,
+    /// The earliest start of the backup holds that this policy, or an unapplied earlier one, has ended. A snapshot can lack
+    /// the puts that relied on them until the policy is applied.
+    #[serde(skip)]
+    ended_start_ms: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,6 +40,9 @@ struct StartedHold {
     scope: HoldScope,
     /// In shard time. The hold covers the garbage rows of this time and later.
     start_ms: u64,
+    /// For a backup hold: the log keeps the changes from this stamp on.
+    #[serde(default)]
+    log_start: Option<CommitStamp>,
 }
 
 impl StoredPolicy {
@@ -52,9 +62,27 @@ impl StoredPolicy {
         Ok(codec::decode::<Tagged<StoredPolicy>>(&value)?.0)
     }
 
-    fn build_successor(&self, policy: RetentionPolicy, shard_era: u64, now_ms: u64) -> StoredPolicy {
+    /// Returns the stamp from which a backup needs the log.
+    pub fn find_held_log_start(&self) -> Option<CommitStamp> {
+        self.holds.values().filter_map(|hold| hold.log_start).min()
+    }
+
+    /// `stamp` is above that of every earlier change, and below that of every later one.
+    fn build_successor(
+        &self,
+        policy: RetentionPolicy,
+        shard_era: u64,
+        now_ms: u64,
+        stamp: CommitStamp,
+    ) -> StoredPolicy {
         let holds = BTreeMap::from_iter(policy.holds.into_iter().map(|hold| (hold.hold_id, hold)));
         let removed_holds = self.holds.iter().filter(|(hold_id, _)| !holds.contains_key(hold_id));
+        let ended_backups = removed_holds.clone().filter(|(_, hold)| hold.log_start.is_some());
+        let ended_start_ms = ended_backups.map(|(_, hold)| hold.start_ms).chain(self.ended_start_ms).min();
+        let complete_log_start = holds
+            .values()
+            .any(|hold| hold.is_backup)
+            .then(|| self.complete_log_start.filter(|_| shard_era == self.shard_era).unwrap_or(stamp));
         let removed_start_ms = removed_holds.map(|(_, hold)| hold.start_ms).min().unwrap_or(u64::MAX);
         let holds = holds.into_iter().map(|(hold_id, hold)| {
             let start_ms = match self.holds.get(&hold_id) {
@@ -64,9 +92,21 @@ impl StoredPolicy {
                 None if hold.is_recovery => removed_start_ms,
                 None => now_ms,
             };
-            (hold_id, StartedHold { scope: hold.scope, start_ms })
+            let log_start = hold.is_backup.then(|| match self.holds.get(&hold_id) {
+                // A reader from this stamp gets a gap.
+                _ if shard_era != self.shard_era => CommitStamp::default(),
+                started => started.and_then(|started| started.log_start).unwrap_or(stamp),
+            });
+            (hold_id, StartedHold { scope: hold.scope, start_ms, log_start })
         });
-        StoredPolicy { shard_era, version: policy.version, periods: policy.periods, holds: holds.collect() }
+        StoredPolicy {
+            shard_era,
+            version: policy.version,
+            periods: policy.periods,
+            holds: holds.collect(),
+            complete_log_start,
+            ended_start_ms,
+        }
     }
 }
 
@@ -83,7 +123,23 @@ impl ObjectMachine {
             return 0;
         }
         let holds = self.policy.value.holds.values().filter(|hold| hold.scope.contains_id(bucket_id));
-        holds.map(|hold| hold.start_ms).min().unwrap_or(u64::MAX)
+        holds.map(|hold| hold.start_ms).chain(self.find_unapplied_end()).min().unwrap_or(u64::MAX)
+    }
+
+    fn find_unapplied_end(&self) -> Option<u64> {
+        self.policy
+            .value
+            .ended_start_ms
+            .filter(|_| self.policy.sequence > self.pipeline.get_applied_sequence())
+    }
+
+    /// Returns the stamp at which the backup hold `hold_id` started, or `None` if it may have ended.
+    pub(crate) fn find_backup_start(
+        &self,
+        context: &MachineContext<'_>,
+        hold_id: u64,
+    ) -> Option<CommitStamp> {
+        self.policy.value.holds.get(&hold_id)?.log_start.filter(|_| !self.needs_policy(context))
     }
 
     pub(crate) fn list_hold_starts(&self) -> Vec<(HoldScope, u64)> {
@@ -116,7 +172,9 @@ impl ObjectMachine {
         let min_version = self.policy.value.version + u64::from(!self.needs_policy(context));
         if shard_era == self.descriptor.get_era() && policy.version >= min_version {
             self.advance_clock(context);
-            let value = self.policy.value.build_successor(policy, shard_era, self.clock.time.now_ms);
+            self.policy.value.ended_start_ms = self.find_unapplied_end();
+            let stamp = self.commit_clock.assign_stamp();
+            let value = self.policy.value.build_successor(policy, shard_era, self.clock.time.now_ms, stamp);
             let sequence = self.pipeline.open_proposal().0;
             self.adopt_policy(context, Sequenced { value, sequence });
             self.write_policy_row(&self.range.start.clone());

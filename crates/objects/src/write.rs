@@ -121,7 +121,15 @@ impl ObjectMachine {
         if !lacks_upload && !evaluation.is_condition_met(rows.related.as_deref())? {
             return Ok(self.record_failed_condition(evaluation));
         }
+        if evaluation
+            .write
+            .hold_id
+            .is_some_and(|hold_id| self.find_backup_start(evaluation.context, hold_id).is_none())
+        {
+            return Ok(self.record_failure(evaluation, WriteFailure::HoldEnded));
+        }
         match mutation {
+            Mutation::Restore { .. } => unreachable!("dispatch_request converts it into a put"),
             Mutation::Put(content) if evaluation.may_undo_relocation(&content.locations)? => {
                 Ok(self.record_failed_condition(evaluation))
             }
@@ -224,8 +232,9 @@ fn answer_duplicate(uuid: Uuid, digest: Option<RequestDigest>, recorded: Sequenc
             )))
         }
         // A lookup needs no cause, and a client of version 6 cannot decode these.
-        None if let WriteOutcome::Failed(WriteFailure::NoSuchKey | WriteFailure::MetadataTooLarge) =
-            recorded.value.outcome =>
+        None if let WriteOutcome::Failed(
+            WriteFailure::NoSuchKey | WriteFailure::MetadataTooLarge | WriteFailure::HoldEnded,
+        ) = recorded.value.outcome =>
         {
             Ok(WriteOutcome::PreconditionFailed)
         }

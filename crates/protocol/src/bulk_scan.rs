@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::deserialize_truncated;
 use crate::{
-    BucketId, EncodedRecord, ListEntry, Location, MAX_VOLUME_ID_COUNT, Part, Position, PositionRange,
-    Timestamp, Uuid, decode_key, estimate_location_bytes,
+    BucketId, CommitStamp, EncodedRecord, ListEntry, Location, MAX_VOLUME_ID_COUNT, Part, Position,
+    PositionRange, Timestamp, Uuid, decode_key, estimate_location_bytes,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,9 @@ pub struct BulkPage {
     pub scanned_count: u64,
     /// For garbage: the buckets of `rows`, or the single one, that the shard knows to be deleted or not to be open.
     pub deleted_bucket_ids: Vec<BucketId>,
+    /// For objects: above the stamp of every change that `rows` reflect, and of the start of every hold.
+    #[serde(default)]
+    pub stamp: CommitStamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,6 +18,9 @@ use crate::{
 /// The highest [`ChangeLogRequest::max_bytes`].
 pub const MAX_CHANGE_PAGE_BYTES: u32 = 2 << 20;
 
+/// The [`LoggedChange::bucket`] of a change that is logged only for a backup. Shards know no name of a bucket without a feed.
+pub const UNNAMED_BUCKET: &str = "*";
+
 const NANOSECONDS_PER_MS: u64 = 1_000_000;
 
 /// Nanoseconds since the Unix epoch on a shard's replicated clock. No two changes in one log have the same stamp.
@@ -73,6 +76,8 @@ pub struct ChangeLogRequest {
     /// Whether the first change may exceed `max_bytes`.
     pub allows_large_change: bool,
     pub ancestor: Option<AncestorRead>,
+    /// See [`crate::ReadChanges::hold_id`].
+    pub hold_id: Option<u64>,
 }
 
 impl ChangeLogRequest {
@@ -131,6 +136,8 @@ pub enum ChangeGap {
     /// A feed was off before this stamp, or was turned off at it.
     Interrupted(CommitStamp),
     Disabled,
+    /// The shard has no backup hold with [`ChangeLogRequest::hold_id`].
+    HoldEnded,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -197,6 +204,7 @@ impl LoggedChange<'_> {
             committed_at: self.stamp.to_time(),
             record: (!packed.is_delete_marker()).then(|| Record::unpack_bytes(self.record)).transpose()?,
             modified_at: packed.stamp.modified_at,
+            revision: packed.stamp.revision,
             is_latest: self.is_latest,
             is_delete_marker: self.is_delete_marker,
             replaced_version: self.replaced_version,

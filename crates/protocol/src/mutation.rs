@@ -131,6 +131,11 @@ pub enum Mutation {
     },
     /// The request digest covers the encoding, so a later field must be omitted at its default.
     UpdateMetadata(Tagged<MetadataUpdate>),
+    /// A put that fails with [`WriteFailure::HoldEnded`] unless the shard still has this backup hold.
+    Restore {
+        hold_id: u64,
+        content: Box<ObjectContent>,
+    },
 }
 
 /// The variant of [`crate::Output`] that a committed write returns.
@@ -176,6 +181,7 @@ macro_rules! define_mutation_table {
 // The columns are the name of the operation, the access, the output, the size in bytes and the validation.
 define_mutation_table! {
     Put(content) => "put_object", Write, Written, content.estimate_size_bytes(), content.validate();
+    Restore { content, .. } => "put_object", Write, Written, content.estimate_size_bytes(), content.validate();
     Delete {} => "delete_object", Write, Written, 0, Ok(());
     DeleteVersion { version } => "delete_object", Write, Written, 0, validate_integer("version", *version);
     Relocate(relocation) => "relocate_object", Write, Revised,
@@ -218,6 +224,8 @@ pub enum WriteFailure {
     NoSuchKey,
     /// The updated metadata would exceed [`MAX_METADATA_BYTES`].
     MetadataTooLarge,
+    /// The hold of a [`Mutation::Restore`] has expired or was released.
+    HoldEnded,
 }
 
 impl WriteFailure {
@@ -232,6 +240,12 @@ impl WriteFailure {
             WriteFailure::MetadataTooLarge => (
                 ErrorCode::InvalidArgument,
                 format!("set would make the metadata of key {key:?} exceed {MAX_METADATA_BYTES} bytes"),
+            ),
+            WriteFailure::HoldEnded => (
+                ErrorCode::CursorExpired,
+                format!(
+                    "the backup's garbage hold has ended, so the bytes of key {key:?} may have been collected"
+                ),
             ),
             WriteFailure::NotImported => {
                 (ErrorCode::PreconditionFailed, format!("key {key:?} has this version or a newer write"))

@@ -26,6 +26,19 @@ pub struct CreateGarbageHold {
     /// Empty for all. A name includes its later buckets.
     #[serde(deserialize_with = "deserialize_truncated::<MAX_HELD_BUCKET_COUNT, _, _>")]
     pub buckets: Vec<String>,
+    #[serde(default)]
+    pub kind: HoldKind,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HoldKind {
+    #[default]
+    Garbage,
+    /// Covers all buckets. While it lasts, every shard logs the changes of every bucket, and keeps those since its start.
+    /// The catalog keeps the buckets that are deleted meanwhile.
+    Backup,
+    /// Never expires. It keeps a restored cluster from listing bytes that its source still references.
+    Restore,
 }
 
 impl CreateGarbageHold {
@@ -38,7 +51,8 @@ impl CreateGarbageHold {
             )));
         }
         validate_range("duration_s", self.duration_s, 1, MAX_HOLD_DURATION_S)?;
-        validate_range("the number of buckets", self.buckets.len(), 0, MAX_HELD_BUCKET_COUNT)?;
+        let max_bucket_count = if self.kind == HoldKind::Backup { 0 } else { MAX_HELD_BUCKET_COUNT };
+        validate_range("the number of buckets", self.buckets.len(), 0, max_bucket_count)?;
         self.buckets.iter().try_for_each(|name| validate_bucket_name(name))
     }
 }
@@ -88,8 +102,9 @@ impl HoldRequest {
     pub fn get_access(&self) -> Access {
         match self {
             HoldRequest::List => Access::Read,
+            HoldRequest::Create(CreateGarbageHold { kind: HoldKind::Restore, .. })
+            | HoldRequest::Release { .. } => Access::Administer,
             HoldRequest::Create(_) | HoldRequest::Renew { .. } => Access::Write,
-            HoldRequest::Release { .. } => Access::Administer,
         }
     }
 }
@@ -210,6 +225,9 @@ pub struct ShardHold {
     pub scope: HoldScope,
     /// See [`HoldState::Recovery`].
     pub is_recovery: bool,
+    /// See [`HoldKind::Backup`].
+    #[serde(default)]
+    pub is_backup: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -37,6 +37,8 @@ pub enum Caller {
     Application(Box<Submission>),
     Worker(usize),
     Operator,
+    /// Has the index of a step of the backup.
+    Backup(usize),
     /// Ignores the result.
     Reconfiguration,
     /// The result goes to `Clients::probe_results`.
@@ -216,6 +218,7 @@ impl World {
                 match state.callers.remove(&operation).expect("an operation finishes once") {
                     Caller::Application(submission) => self.record_result(*submission, result),
                     Caller::Operator => self.operator.handle_result(result),
+                    Caller::Backup(index) => self.record_backup_result(index, result),
                     Caller::Reconfiguration => {}
                     Caller::Probe => self.clients.probe_results.push((self.queue.get_time(), result)),
                     Caller::Traffic { is_write, is_bucket_missing } => {

@@ -87,6 +87,7 @@ impl World {
             self.submit_application_operation(operation, options);
         }
         self.poll_change_feeds();
+        self.poll_backup();
         let delay = self.random.draw_uniform(0..=2 * self.scenario.operation_interval);
         self.queue.schedule_after(delay, Event::SubmitOperations);
     }

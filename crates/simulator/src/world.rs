@@ -101,7 +101,7 @@ impl World {
             machines: (0..scenario.node_count).map(|_| Machine::new(&mut random)).collect(),
             clients: Clients::default(),
             workload: Workload::default(),
-            model: ModelWorkload::generate(&scenario, &mut random),
+            model: ModelWorkload::generate(&scenario, &mut random).add_backup(&scenario, random.clone()),
             bootstrap: scenario.build_bootstrap_request(),
             operator: Operator::new(&scenario),
             damage: Damage::default(),

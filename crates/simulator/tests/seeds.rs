@@ -22,6 +22,7 @@ fn check_seeds(seeds: Range<u64>) {
         "migrations",
         "extra_copies",
         "nodes_decommissioned",
+        "restored_keys_checked",
     ] {
         assert!(activity.0.get(name) > Some(&0), "the seeds never exercised {name}");
     }

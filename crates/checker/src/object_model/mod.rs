@@ -9,6 +9,7 @@ mod garbage;
 mod holds;
 mod lifecycle;
 mod observation;
+mod restores;
 mod scans;
 mod search;
 mod state;
@@ -25,6 +26,7 @@ pub use self::holds::check_garbage_holds;
 pub use self::lifecycle::{LifecycleExpectation, check_lifecycle};
 pub use self::observation::get_request_id;
 use self::observation::{Observation, Step, collect_steps};
+pub use self::restores::check_restored_key;
 pub use self::scans::{CompletedScan, check_scans};
 use self::state::KeyState;
 

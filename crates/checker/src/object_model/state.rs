@@ -211,6 +211,9 @@ impl KeyState {
         let build_version = |content| Version { revision, content, ..Version::default() };
         match mutation {
             Mutation::Put(content) => self.insert_version(version, build_version(Some(content.clone()))),
+            Mutation::Restore { content, .. } => {
+                self.insert_version(version, build_version(Some((**content).clone())))
+            }
             Mutation::Delete => self.insert_version(version, build_version(None)),
             Mutation::DeleteVersion { version } => drop(self.versions.remove(version)),
             Mutation::Relocate(relocation) => {

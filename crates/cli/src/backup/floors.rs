@@ -8,7 +8,6 @@ use zonemeta_client::Options;
 use zonemeta_protocol::{ClusterId, Error, RecoveryEpoch};
 use zonemeta_provisioning::Inventory;
 
-use super::format::Header;
 use crate::catalog::list_entries;
 use crate::epochs::{advance_epoch, fetch_epoch, wait_for_shards};
 use crate::output::print_notice;
@@ -27,12 +26,19 @@ pub struct SourceArguments {
     without_source_inventory: bool,
 }
 
+impl SourceArguments {
+    /// For a restore, which must not fail for a file that was lost with the source.
+    pub fn from_optional_inventory(source_inventory: Option<PathBuf>) -> SourceArguments {
+        SourceArguments { source_inventory, without_source_inventory: true }
+    }
+}
+
 /// The cluster that an export was read from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Source {
     #[serde(with = "zonemeta_server::quoted_id")]
-    cluster_id: ClusterId,
+    pub cluster_id: ClusterId,
     /// Where the export found that cluster's inventory.
     #[serde(skip_serializing_if = "Option::is_none")]
     inventory: Option<String>,
@@ -73,7 +79,9 @@ pub async fn fetch_export_floor(session: &Session, options: Options) -> Result<u
 pub struct ImportFloors {
     session: Session,
     source_inventory: Option<Inventory>,
-    header: Option<Header>,
+    /// Whether zonemeta has written the file.
+    has_header: bool,
+    source: Option<Source>,
     /// The target is known to accept floors and revisions up to this one, or to have no epochs.
     accepted_floor: u64,
     /// Whether the operator has stated that [`ASSUMED_EPOCH_COUNT`] covers the source.
@@ -85,14 +93,15 @@ impl ImportFloors {
         Ok(ImportFloors {
             session: session.clone(),
             source_inventory: arguments.source_inventory.as_deref().map(Inventory::load).transpose()?,
-            header: None,
+            has_header: false,
+            source: None,
             accepted_floor: RecoveryEpoch::default().get_max_floor(),
             is_assumption_accepted: arguments.without_source_inventory,
         })
     }
 
-    pub fn record_header(&mut self, header: &Header) -> Result<()> {
-        if let (Some(inventory), Some(source)) = (&self.source_inventory, &header.source) {
+    pub fn record_header(&mut self, source: Option<&Source>) -> Result<()> {
+        if let (Some(inventory), Some(source)) = (&self.source_inventory, source) {
             ensure!(
                 inventory.cluster_id == source.cluster_id,
                 "--source-inventory is for cluster {}; expected cluster {}, which the file was exported from",
@@ -100,7 +109,7 @@ impl ImportFloors {
                 source.cluster_id
             );
         }
-        self.header = Some(header.clone());
+        (self.has_header, self.source) = (true, source.cloned());
         Ok(())
     }
 
@@ -121,7 +130,7 @@ impl ImportFloors {
     /// Whether [`ImportFloors::prepare_revision`] must precede the import of `revision`. One wrong number in a file
     /// without a header must not use up the cluster's epochs, so the shard refuses it.
     pub fn needs_later_epoch(&self, revision: u64) -> bool {
-        revision > self.accepted_floor && self.header.is_some()
+        revision > self.accepted_floor && self.has_header
     }
 
     pub async fn prepare_revision(&mut self, revision: u64) -> Result<()> {
@@ -131,10 +140,12 @@ impl ImportFloors {
     /// Returns the latest epoch that the source can have reached by now, unless `file_floor` covers it.
     async fn find_source_epoch(&mut self, file_floor: u64) -> Result<Option<RecoveryEpoch>> {
         let named_epoch = self.source_inventory.as_ref().map(|inventory| inventory.epoch);
-        let Some(Header { source, .. }) = &self.header else { return Ok(named_epoch) };
+        if !self.has_header {
+            return Ok(named_epoch);
+        }
         let export_epoch = RecoveryEpoch::from_version(file_floor.saturating_sub(1));
         let mut recorded_epoch = None;
-        if let Some(source) = source {
+        if let Some(source) = &self.source {
             if let Some(epoch) = named_epoch {
                 ensure!(
                     epoch >= export_epoch,
@@ -150,7 +161,7 @@ impl ImportFloors {
         }
         let assumed_epoch = RecoveryEpoch(export_epoch.0.saturating_add(ASSUMED_EPOCH_COUNT));
         if named_epoch.is_none() && !self.is_assumption_accepted {
-            let path = source.as_ref().and_then(|source| source.inventory.as_ref());
+            let path = self.source.as_ref().and_then(|source| source.inventory.as_ref());
             let hint = path.map(|path| format!(" (the export used {path:?})")).unwrap_or_default();
             let message = format!(
                 "--source-inventory is required, so that new versions exceed those of the exported cluster; expected its \

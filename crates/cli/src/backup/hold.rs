@@ -1,13 +1,13 @@
 //! The garbage hold that keeps the bytes of an export.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use zonemeta_client::Client;
 use zonemeta_protocol::{CreateGarbageHold, Error, ErrorCode, GarbageHold, MAX_HELD_BUCKET_COUNT, Timestamp};
 
 use super::format::HoldRecord;
-use super::{RETRY_DELAY, is_transient, read_wall_clock};
+use super::{is_transient, read_wall_clock, repeat_request};
 
 const RENEWALS_PER_DURATION: u32 = 8;
 const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
@@ -20,25 +20,19 @@ pub struct ExportHold {
 }
 
 /// Returns the hold, and the earlier of its expiries by the cluster's clock and by this host's.
-async fn repeat_request(
+pub async fn request_hold(
     timeout: Duration,
     send_request: impl AsyncFn() -> Result<GarbageHold, Error>,
 ) -> Result<(GarbageHold, Timestamp), Error> {
-    let (requested_at, deadline) = (read_wall_clock(), Instant::now() + timeout);
-    loop {
-        match send_request().await {
-            // The client's retry budget can end an operation long before its timeout.
-            Err(error) if is_transient(&error) && Instant::now() < deadline => {
-                tokio::time::sleep(RETRY_DELAY).await
-            }
-            result => {
-                let hold = result?;
-                let restorable_until =
-                    hold.expires_at.min(Timestamp(requested_at.0 + hold.duration_s * 1000));
-                return Ok((hold, restorable_until));
-            }
-        }
-    }
+    let requested_at = read_wall_clock();
+    let result = repeat_request(timeout, send_request).await;
+    let hold = result.map_err(|error| error.downcast::<Error>().expect("the request has no other error"))?;
+    let restorable_until = hold.expires_at.min(Timestamp(requested_at.0 + hold.duration_s * 1000));
+    Ok((hold, restorable_until))
+}
+
+pub fn compute_renewal_interval(duration_s: u64) -> Duration {
+    (Duration::from_secs(duration_s) / RENEWALS_PER_DURATION).min(MAX_RENEWAL_INTERVAL)
 }
 
 impl ExportHold {
@@ -53,8 +47,9 @@ impl ExportHold {
             name: format!("export-{:016x}", rand::random::<u64>()),
             duration_s,
             buckets: if buckets.len() <= MAX_HELD_BUCKET_COUNT { buckets.to_vec() } else { Vec::new() },
+            ..Default::default()
         };
-        match repeat_request(timeout, async || client.create_garbage_hold(request.clone()).await).await {
+        match request_hold(timeout, async || client.create_garbage_hold(request.clone()).await).await {
             Ok((hold, restorable_until)) => {
                 Ok(Some(ExportHold { client: client.clone(), timeout, hold, restorable_until }))
             }
@@ -94,10 +89,8 @@ impl ExportHold {
 
     /// Returns the error of the first renewal that fails.
     pub async fn renew_periodically(&self) -> Error {
-        let interval =
-            (Duration::from_secs(self.hold.duration_s) / RENEWALS_PER_DURATION).min(MAX_RENEWAL_INTERVAL);
         loop {
-            tokio::time::sleep(interval).await;
+            tokio::time::sleep(compute_renewal_interval(self.hold.duration_s)).await;
             if let Err(error) = send_renewal(&self.client, self.timeout, self.hold.hold_id, false).await {
                 return error;
             }
@@ -116,7 +109,7 @@ async fn send_renewal(
     hold_id: u64,
     is_final: bool,
 ) -> Result<(GarbageHold, Timestamp), Error> {
-    let result = repeat_request(timeout, async || client.renew_garbage_hold(hold_id, is_final).await).await;
+    let result = request_hold(timeout, async || client.renew_garbage_hold(hold_id, is_final).await).await;
     result.map_err(|error| match error.code {
         ErrorCode::PreconditionFailed => Error::new(
             error.code,

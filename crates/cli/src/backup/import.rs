@@ -202,7 +202,7 @@ impl Importer {
             let line_number = reader.line_number;
             self.check_hold(&line, arguments)?;
             if let Line::Header(header) = &line {
-                self.floors.record_header(header)?;
+                self.floors.record_header(header.source.as_ref())?;
             }
             if let Line::Bucket(bucket) = &line
                 && previous_bucket

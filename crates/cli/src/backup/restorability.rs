@@ -1,4 +1,4 @@
-//! Refuses an export whose bytes the source may have collected.
+//! Refuses an export or a backup whose bytes the source may have collected.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -7,7 +7,7 @@ use anyhow::Result;
 use zonemeta_client::Client;
 use zonemeta_protocol::{Error, ErrorCode, Feature, HoldState, Timestamp};
 
-use super::format::{Header, Line};
+use super::format::{Header, HoldRecord, Line};
 use super::read_wall_clock;
 
 /// Holds an `end` line and the blank lines after it.
@@ -31,7 +31,25 @@ pub async fn check_restorability(
     header: &Header,
     final_time: Option<Timestamp>,
 ) -> Result<()> {
-    let Some(problem) = find_problem(client, header, final_time).await? else { return Ok(()) };
+    let problem = match &header.hold {
+        None => Some(format!("the export of {} has no garbage hold", header.started_at)),
+        Some(record) => {
+            let restorable_until = final_time.unwrap_or(record.restorable_until);
+            let note = if final_time.is_some() { "" } else { " according to its header" };
+            find_problem(client, "the export", &HoldRecord { restorable_until, ..record.clone() }, note)
+                .await?
+        }
+    };
+    report_problem(problem)
+}
+
+/// Fails unless the hold of `record` still keeps the bytes of a backup.
+pub async fn check_backup_hold(client: &Client, record: &HoldRecord) -> Result<()> {
+    report_problem(find_problem(client, "the backup", record, "").await?)
+}
+
+fn report_problem(problem: Option<String>) -> Result<()> {
+    let Some(problem) = problem else { return Ok(()) };
     let message = format!(
         "{problem}, so a collector may have deleted bytes that its records name; if they all still exist, pass \
          --assume-bytes-exist"
@@ -41,12 +59,10 @@ pub async fn check_restorability(
 
 async fn find_problem(
     client: &Client,
-    header: &Header,
-    final_time: Option<Timestamp>,
+    subject: &str,
+    record: &HoldRecord,
+    time_note: &str,
 ) -> Result<Option<String>> {
-    let Some(record) = &header.hold else {
-        return Ok(Some(format!("the export of {} has no garbage hold", header.started_at)));
-    };
     let mut cluster_time = Timestamp(0);
     if Feature::GarbageHolds.is_enabled(client.get_placement(None).await?.cluster_version) {
         let listing = client.list_garbage_holds().await?;
@@ -54,12 +70,10 @@ async fn find_problem(
         let mut holds =
             listing.holds.iter().filter(|hold| (hold.hold_id, &hold.name) == (record.hold_id, &record.name));
         if holds.any(|hold| hold.state == HoldState::Released) {
-            return Ok(Some(format!("the export's garbage hold {} was released", record.hold_id)));
+            return Ok(Some(format!("{subject}'s garbage hold {} was released", record.hold_id)));
         }
         cluster_time = listing.current_time;
     }
-    let restorable_until = final_time.unwrap_or(record.restorable_until);
-    let source = if final_time.is_some() { "" } else { " according to its header" };
-    Ok((read_wall_clock().max(cluster_time) > restorable_until)
-        .then(|| format!("the export was restorable until {restorable_until}{source}")))
+    Ok((read_wall_clock().max(cluster_time) > record.restorable_until)
+        .then(|| format!("{subject} was restorable until {}{time_note}", record.restorable_until)))
 }

@@ -31,6 +31,7 @@ mod object_model;
 mod process;
 mod proxy;
 mod recovery;
+mod restore;
 mod salvage;
 mod tls;
 mod unreadable_disks;

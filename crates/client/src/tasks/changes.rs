@@ -112,6 +112,7 @@ impl PageReader {
                 max_bytes: free_bytes / range_count.min(free_count).max(1),
                 allows_large_change: index == 0 && self.changes.is_empty(),
                 ancestor: None,
+                hold_id: self.request.hold_id,
             };
             send_request(context, index, request, progress);
         }
@@ -221,6 +222,7 @@ impl PageReader {
             ChangeGap::Interrupted(stamp) => {
                 format!("the change feed of {subject} was off at {}", stamp.to_time())
             }
+            ChangeGap::HoldEnded => "the backup's garbage hold has ended".to_owned(),
             ChangeGap::Recovered => "a recovery of the cluster may have lost changes".to_owned(),
             ChangeGap::Removed(stamp) => format!(
                 "changes before {} are gone, because of change_retention_s, a lack of disk space or a recovery",

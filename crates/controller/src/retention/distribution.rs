@@ -2,8 +2,8 @@
 
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{
-    BucketLayout, ClusterMap, Error, HoldState, Operation, RetentionPolicy, SetRetention, ShardDescriptor,
-    ShardHold, ShardId, ShardRequest,
+    BucketLayout, ClusterMap, Error, HoldKind, HoldState, Operation, RetentionPolicy, SetRetention,
+    ShardDescriptor, ShardHold, ShardId, ShardRequest,
 };
 use zonemeta_replication::MachineContext;
 
@@ -55,6 +55,7 @@ impl Retention {
             hold_id: stored.hold.hold_id,
             scope: stored.build_scope(),
             is_recovery: stored.hold.state == HoldState::Recovery,
+            is_backup: stored.kind == HoldKind::Backup,
         });
         RetentionPolicy { version: self.state.version, periods: self.get_periods(), holds: holds.collect() }
     }

@@ -6,15 +6,20 @@
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::validate_range;
 use zonemeta_protocol::{
-    BucketLayout, CreateGarbageHold, ERA_SHIFT, Error, GarbageHold, GarbageHolds, HoldCounts, HoldRequest,
-    HoldResponse, HoldScope, HoldState, MAX_HOLD_COUNT, MAX_HOLD_DURATION_S, Timestamp,
+    BucketId, BucketLayout, CatalogEntry, CreateGarbageHold, ERA_SHIFT, Error, GarbageHold, GarbageHolds,
+    HoldCounts, HoldKind, HoldRequest, HoldResponse, HoldScope, HoldState, MAX_HOLD_COUNT,
+    MAX_HOLD_DURATION_S, Timestamp,
 };
 use zonemeta_replication::MachineContext;
 
 use super::Retention;
 use super::recreation::Widening;
+use crate::counters::Counters;
 use crate::machine::ControlMachine;
 use crate::rows;
+
+/// The `expires_at` of a hold that never expires: the start of the year 9999.
+const NO_EXPIRY: Timestamp = Timestamp(253_370_764_800_000);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredHold {
@@ -25,14 +30,30 @@ pub(crate) struct StoredHold {
     /// The buckets that have had one of its names since its creation.
     pub(super) layouts: Vec<BucketLayout>,
     pub(super) widening: Option<Widening>,
+    #[serde(default)]
+    pub(super) kind: HoldKind,
+    /// The catalog's counters at its creation.
+    #[serde(default)]
+    catalog_version: u64,
+    #[serde(default)]
+    last_bucket_id: u32,
 }
 
 impl StoredHold {
     fn new(hold_id: u64, request: CreateGarbageHold, state: HoldState, created_at: Timestamp) -> StoredHold {
-        let CreateGarbageHold { name, duration_s, buckets } = request;
-        let hold =
-            GarbageHold { hold_id, name, buckets, state, duration_s, created_at, expires_at: created_at };
-        StoredHold { hold, deadline_ms: 0, layouts: Vec::new(), widening: None }
+        let CreateGarbageHold { name, duration_s, buckets, kind } = request;
+        let (deadline_ms, expires_at) =
+            if kind == HoldKind::Restore { (u64::MAX, NO_EXPIRY) } else { (0, created_at) };
+        let hold = GarbageHold { hold_id, name, buckets, state, duration_s, created_at, expires_at };
+        StoredHold {
+            hold,
+            deadline_ms,
+            layouts: Vec::new(),
+            widening: None,
+            kind,
+            catalog_version: 0,
+            last_bucket_id: 0,
+        }
     }
 
     fn extend_deadlines(&mut self, time_ms: u64, timestamp: Timestamp) {
@@ -64,6 +85,17 @@ impl Retention {
         let mut counts = HoldCounts::default();
         self.holds.values().for_each(|stored| counts[stored.compute_state(self.state.time_ms) as usize] += 1);
         counts
+    }
+
+    /// Whether a backup can have changes of the deleted bucket `bucket_id`, which it names with the catalog's `entry`.
+    pub fn is_needed_by_backup(&self, entry: &CatalogEntry, bucket_id: BucketId) -> bool {
+        let mut ids = entry.deleted.iter().chain(&entry.current).map(|bucket| bucket.layout.bucket_id);
+        let successor_id = ids.find(|&id| id > bucket_id);
+        self.holds.values().any(|stored| {
+            (stored.kind == HoldKind::Backup && stored.hold.state != HoldState::Released)
+                && entry.version > stored.catalog_version
+                && successor_id.is_none_or(|id| id.0 > stored.last_bucket_id)
+        })
     }
 
     pub(super) fn find_hold_ids(&self, is_selected: impl Fn(&StoredHold) -> bool) -> Vec<u64> {
@@ -120,8 +152,8 @@ impl ControlMachine {
         if let Some(stored) =
             holds.values().find(|stored| stored.hold.name == request.name && !is_released(stored))
         {
-            let is_equal =
-                (stored.hold.duration_s, &stored.hold.buckets) == (request.duration_s, &request.buckets);
+            let is_equal = (stored.hold.duration_s, &stored.hold.buckets, stored.kind)
+                == (request.duration_s, &request.buckets, request.kind);
             let conflict = (!is_equal).then_some("has another duration_s or other buckets");
             return Ok(match conflict.or(self.retention.find_gap_reason(stored.hold.hold_id)) {
                 Some(reason) => {
@@ -144,7 +176,10 @@ impl ControlMachine {
         }
         let hold_id = self.raise_policy_version();
         let stored = StoredHold::new(hold_id, request, HoldState::Pending, context.get_timestamp());
-        self.retention.holds.insert(hold_id, StoredHold { layouts, ..stored });
+        let Counters { catalog_version, last_bucket_id, .. } = self.catalog.counters;
+        self.retention
+            .holds
+            .insert(hold_id, StoredHold { layouts, catalog_version, last_bucket_id, ..stored });
         Ok(HoldResponse::Hold(self.extend_hold(context, hold_id, None)))
     }
 
@@ -154,11 +189,15 @@ impl ControlMachine {
             Some(reason) => {
                 HoldResponse::Conflict(format!("hold {hold_id} {reason}, so it cannot be renewed"))
             }
-            None => HoldResponse::Hold(self.extend_hold(
-                context,
-                hold_id,
-                is_final.then_some(HoldState::Finished),
-            )),
+            None if is_final => {
+                HoldResponse::Hold(self.extend_hold(context, hold_id, Some(HoldState::Finished)))
+            }
+            None => {
+                // A finished backup can be continued.
+                let state =
+                    (self.retention.holds[&hold_id].kind == HoldKind::Backup).then_some(HoldState::Active);
+                HoldResponse::Hold(self.extend_hold(context, hold_id, state))
+            }
         }
     }
 
@@ -216,7 +255,7 @@ impl ControlMachine {
     /// so the next leader repeats this if it is interrupted.
     pub(super) fn replace_lost_holds(&mut self, context: &MachineContext<'_>) {
         let (hold_id, name) = (self.retention.era << ERA_SHIFT, format!("recovery-{}", self.retention.era));
-        let request = CreateGarbageHold { name, duration_s: MAX_HOLD_DURATION_S, buckets: Vec::new() };
+        let request = CreateGarbageHold { name, duration_s: MAX_HOLD_DURATION_S, ..Default::default() };
         let stored = StoredHold::new(hold_id, request, HoldState::Recovery, context.get_timestamp());
         self.retention.holds.insert(hold_id, stored);
         for hold_id in self.retention.find_hold_ids(|stored| stored.hold.state != HoldState::Released) {

@@ -19,7 +19,12 @@ impl Controller {
 
     fn request_hold(&mut self, buckets: &[&str]) -> GarbageHold {
         let buckets = buckets.iter().map(|&name| name.to_owned()).collect();
-        let request = CreateGarbageHold { name: "backup".into(), duration_s: DURATION_S, buckets };
+        let request = CreateGarbageHold {
+            name: "backup".into(),
+            duration_s: DURATION_S,
+            buckets,
+            ..Default::default()
+        };
         match self.call_holds(HoldRequest::Create(request)) {
             HoldResponse::Hold(hold) => hold,
             response => panic!("response is {response:?}; expected a hold"),
@@ -182,4 +187,37 @@ fn report_the_default_periods_before_every_node_has_reported_to_a_new_leader() {
     controller.change_leader(NODE_COUNT);
     let status = controller.change_cluster(ClusterChange::Configure(ClusterSettings::default())).unwrap();
     assert_eq!(status.settings.get_periods(), RetentionPeriods::DEFAULT);
+}
+
+#[test]
+fn keep_a_bucket_that_is_deleted_during_a_backup_and_never_expire_the_hold_of_a_restore() {
+    let mut controller = Controller::new(NODE_COUNT);
+    controller.now.wall_ms = 1000;
+    let buckets = ["earlier", "later"].map(|name| (name, controller.create_bucket(name, 1)));
+    controller.run_deletion("earlier", buckets[0].1, true);
+    for (name, kind) in [("backup", HoldKind::Backup), ("restore", HoldKind::Restore)] {
+        let request =
+            CreateGarbageHold { name: name.into(), duration_s: DURATION_S, buckets: Vec::new(), kind };
+        controller.call_holds(HoldRequest::Create(request));
+    }
+    controller.run_deletion("later", buckets[1].1, true);
+    controller.change_leader(NODE_COUNT);
+    let purge_buckets = |controller: &mut Controller| {
+        controller.now.wall_ms += 5000;
+        buckets.map(|(name, bucket_id)| {
+            let (name, used_times) = (name.to_owned(), UsedTimes::UNKNOWN.into());
+            let request =
+                ControlRequest::PurgeBucket { name, bucket_id, horizon_ms: 5000, used_end_ms: 0, used_times };
+            controller.fetch_entry(request).deleted.is_empty()
+        })
+    };
+    assert_eq!(purge_buckets(&mut controller), [true, false]);
+    controller.call_holds(HoldRequest::List);
+    controller.now.wall_ms += 2 * DURATION_S * 1000;
+    controller.now.monotonic = controller.now.monotonic + Duration::from_secs(2 * DURATION_S);
+    let HoldResponse::Holds(listing) = controller.call_holds(HoldRequest::List) else {
+        panic!("expected Holds")
+    };
+    assert_eq!(Vec::from_iter(listing.holds.iter().map(|hold| &hold.name)), ["restore"]);
+    assert_eq!(purge_buckets(&mut controller), [true, true]);
 }

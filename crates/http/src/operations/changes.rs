@@ -29,7 +29,7 @@ define_request! {
     } => {
         let max_changes = narrow_integer("max_changes", max_changes, 0, MAX_PAGE_ENTRIES)?;
         let wait_ms = narrow_integer("wait_ms", wait_ms, 0, MAX_CHANGE_WAIT_MS)?.unwrap_or(0);
-        Operation::ReadChanges(Box::new(ReadChanges { partition, cursor, start_time, max_changes, wait_ms }))
+        Operation::ReadChanges(Box::new(ReadChanges { partition, cursor, start_time, max_changes, wait_ms, hold_id: None }))
     }
 }
 

@@ -17,7 +17,7 @@ define_endpoints! {
 
 define_request! {
     CreateGarbageHoldRequest { name: String, duration_s: u64, buckets: Option<Vec<String>> } => {
-        let request = CreateGarbageHold { name, duration_s, buckets: buckets.unwrap_or_default() };
+        let request = CreateGarbageHold { name, duration_s, buckets: buckets.unwrap_or_default(), ..Default::default() };
         // An operation's memory estimate assumes the limits.
         request.validate()?;
         Operation::from(HoldRequest::Create(request))

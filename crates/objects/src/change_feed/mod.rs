@@ -1,4 +1,4 @@
-//! A shard's log of the changes of its buckets that have a feed. [`zonemeta_protocol::ChangeLogRequest`] reads it.
+//! A shard's log of the changes of its buckets that have a feed, or of all during a backup. [`zonemeta_protocol::ChangeLogRequest`] reads it.
 //!
 //! | Family | Key | Value |
 //! |---|---|---|
@@ -27,6 +27,8 @@ const STATE_KEY_SUFFIX: [u8; 2] = [0, 0xF1];
 pub(crate) struct LogState {
     /// Changes below this stamp may be missing.
     start: CommitStamp,
+    /// Like `start`, for the changes that only a backup reads. Their removal expires no consumer of a feed.
+    unnamed_start: CommitStamp,
     /// Of the latest change that found the log empty. No entry is older.
     first_stamp: CommitStamp,
     /// Above the latest time at which a bucket's feed was turned off.
@@ -38,6 +40,11 @@ pub(crate) struct LogState {
 }
 
 impl LogState {
+    /// Returns the stamp below which the log has no entry.
+    fn get_first_retained(&self) -> CommitStamp {
+        self.start.max(self.unnamed_start)
+    }
+
     pub fn encode_row_key(start: &Position) -> RowKey {
         encode_position_key(BUCKET_FAMILY, start).into_iter().chain(STATE_KEY_SUFFIX).collect()
     }

@@ -2,7 +2,8 @@
 
 use zonemeta_protocol::{
     AncestorRead, ChangeEncoder, ChangeGap, ChangeLogPage, ChangeLogReply, ChangeLogRequest, CommitStamp,
-    Feature, LoggedChange, Rejection, Reply, STRIPE_PREFIX_BYTES, ShardId, iter_logged_changes,
+    Feature, LoggedChange, Rejection, Reply, STRIPE_PREFIX_BYTES, ShardId, UNNAMED_BUCKET,
+    iter_logged_changes,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{RowReader, StorageResult};
@@ -66,12 +67,22 @@ impl ObjectMachine {
         request: Box<ChangeLogRequest>,
     ) {
         let bucket_sequence = request.bucket_id.map(|bucket_id| self.buckets.get_change_sequence(bucket_id));
-        let sequence = bucket_sequence.unwrap_or_default().max(self.buckets.reconciled.sequence);
+        let mut sequence = bucket_sequence
+            .unwrap_or_default()
+            .max(self.buckets.reconciled.sequence)
+            .max(self.policy.sequence);
+        // A first page that skips this gap must end above it.
+        if self.buckets.log_state.interruption_end > self.pipeline.get_applied_stamp() {
+            sequence = self.pipeline.get_last_sequence();
+        }
         if let Some(waiters) = self.pipeline.find_waiters(sequence) {
             return waiters.push(Waiter::LogRead(reply_id, request));
         }
         let wrap_reply = |reply| Reply::ChangeLog(Box::new(reply));
-        match self.plan_log_read(*request).unwrap_or_else(|gap| ReadPlan::Reply(ChangeLogReply::Gap(gap))) {
+        match self
+            .plan_log_read(context, *request)
+            .unwrap_or_else(|gap| ReadPlan::Reply(ChangeLogReply::Gap(gap)))
+        {
             ReadPlan::Reply(reply) => context.effects.responses.push((reply_id, Ok(wrap_reply(reply)))),
             ReadPlan::Scan(scan) => {
                 let job = self
@@ -83,7 +94,11 @@ impl ObjectMachine {
         }
     }
 
-    fn plan_log_read(&self, mut request: ChangeLogRequest) -> Result<ReadPlan, ChangeGap> {
+    fn plan_log_read(
+        &self,
+        context: &MachineContext<'_>,
+        mut request: ChangeLogRequest,
+    ) -> Result<ReadPlan, ChangeGap> {
         let (state, era) = (&self.buckets.log_state, self.get_log_era());
         let mut page = ChangeLogPage::default();
         let (expiry_stamp, selected_end);
@@ -100,12 +115,18 @@ impl ObjectMachine {
             request.range.end = request.range.end.min(self.range.end.clone());
             (page.end, page.is_caught_up) = (self.pipeline.get_applied_stamp(), true);
             page.is_finished = request.bucket_id.is_some_and(|bucket_id| self.is_deletion_applied(bucket_id));
-            expiry_stamp = self.apply_feed_settings(&mut request)?;
+            expiry_stamp = match request.hold_id {
+                Some(hold_id) => {
+                    self.apply_backup_hold(context, hold_id, &mut request).map(|()| CommitStamp::default())?
+                }
+                None => self.apply_feed_settings(&mut request)?,
+            };
             selected_end = request.bucket_id.map_or(self.log_tail.end, |bucket_id| {
                 self.buckets.get_log_end(bucket_id).max(self.log_tail.initial_end)
             });
         }
-        skip_gap(&mut request, state.start, ChangeGap::Removed(state.start))?;
+        let log_start = if request.hold_id.is_some() { state.get_first_retained() } else { state.start };
+        skip_gap(&mut request, log_start, ChangeGap::Removed(log_start))?;
         (page.range_end, page.era) = (request.range.end.clone(), request.era.unwrap_or_default());
         Ok(match &state.parent {
             _ if request.start >= page.end.min(selected_end) => ReadPlan::Reply(ChangeLogReply::Page(page)),
@@ -115,6 +136,21 @@ impl ObjectMachine {
             }
             _ => ReadPlan::Scan(LogScan { shard_id: self.shard_id, request, expiry_stamp, empty_page: page }),
         })
+    }
+
+    /// Checks that the shard has logged all buckets since the start of `request`. A backup skips no gap.
+    fn apply_backup_hold(
+        &self,
+        context: &MachineContext<'_>,
+        hold_id: u64,
+        request: &mut ChangeLogRequest,
+    ) -> Result<(), ChangeGap> {
+        let starts = self.find_backup_start(context, hold_id).zip(self.policy.value.complete_log_start);
+        let (hold_start, log_start) = starts.ok_or(ChangeGap::HoldEnded)?;
+        if std::mem::take(&mut request.skips_gaps) {
+            request.start = hold_start;
+        }
+        skip_gap(request, log_start, ChangeGap::Interrupted(log_start))
     }
 
     /// Checks that the selected feeds have been on since the start of `request`. Returns the stamp below which the
@@ -158,8 +194,9 @@ fn skip_gap(request: &mut ChangeLogRequest, gap_end: CommitStamp, gap: ChangeGap
 
 impl LogScan {
     fn is_selected(&self, change: &LoggedChange<'_>) -> bool {
-        let ChangeLogRequest { range, bucket_id, start, .. } = &self.request;
+        let ChangeLogRequest { range, bucket_id, start, hold_id, .. } = &self.request;
         change.stamp >= *start
+            && (hold_id.is_some() || change.bucket != UNNAMED_BUCKET)
             && bucket_id
                 .is_none_or(|id| change.position.get(2..STRIPE_PREFIX_BYTES) == Some(&id.0.to_be_bytes()))
             && (&range.start.0[..]..&range.end.0[..]).contains(&change.position)

@@ -2,7 +2,7 @@
 
 use zonemeta_protocol::{
     BucketDescriptor, BucketState, ChangeType, FeedStart, LoggedChange, Mutation, ObjectContent, RecordStamp,
-    pack_record,
+    UNNAMED_BUCKET, pack_record,
 };
 use zonemeta_storage::StorageResult;
 
@@ -27,7 +27,7 @@ struct ChangeSummary<'a> {
 }
 
 impl ObjectMachine {
-    /// Has no effect unless the bucket has a feed.
+    /// Has no effect unless the bucket has a feed, or a backup hold exists.
     #[inline]
     pub(crate) fn record_change(
         &mut self,
@@ -35,7 +35,9 @@ impl ObjectMachine {
         change: KeyChange<'_>,
     ) -> StorageResult<()> {
         let bucket_id = get_bucket_id(evaluation.position);
-        if self.buckets.find_descriptor(bucket_id).is_none_or(|stored| stored.settings.feed.is_none()) {
+        let has_feed =
+            self.buckets.find_descriptor(bucket_id).is_some_and(|stored| stored.settings.feed.is_some());
+        if !has_feed && self.policy.value.complete_log_start.is_none() {
             return Ok(());
         }
         let Some(summary) = self.summarize_change(evaluation, change)? else { return Ok(()) };
@@ -48,18 +50,20 @@ impl ObjectMachine {
             _ => None,
         };
         let stamp = self.commit_clock.assign_stamp();
-        if self.log_tail.end <= self.buckets.log_state.start {
+        if self.log_tail.end <= self.buckets.log_state.get_first_retained() {
             self.buckets.log_state.first_stamp = stamp;
             self.write_log_state();
         }
         let tail = &mut self.log_tail;
         tail.end = stamp.get_successor();
-        let feed = self.buckets.set_log_end(bucket_id, tail.end).settings.feed.as_ref();
+        let feed = has_feed
+            .then(|| self.buckets.set_log_end(bucket_id, tail.end))
+            .and_then(|stored| stored.settings.feed.as_ref());
         tail.record_buffer.clear();
         pack_record(&summary.stamp, summary.content, &mut tail.record_buffer);
         tail.open_row.append_change(LoggedChange {
             stamp,
-            bucket: &feed.expect("the bucket has a feed").bucket,
+            bucket: feed.map_or(UNNAMED_BUCKET, |feed| &feed.bucket),
             position: &evaluation.position.0,
             change_type: summary.change_type,
             is_latest: summary.is_latest,

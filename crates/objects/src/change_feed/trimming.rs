@@ -102,14 +102,16 @@ impl ObjectMachine {
 
     /// Call at each tick.
     pub(crate) fn trim_log(&mut self, context: &mut MachineContext<'_>) {
-        let (start, end) = (self.buckets.log_state.start, self.log_tail.end);
+        let (start, end) = (self.buckets.log_state.get_first_retained(), self.log_tail.end);
         if start >= end || !self.start_loading(context) {
             return;
         }
         // A reader may hold the applied stamp, and must not be expired by entries that it cannot read yet.
         let end = end.min(self.pipeline.get_applied_stamp());
-        let age_ms = compute_expiry_age_ms(self.compute_log_retention_s());
+        let retention_s = self.compute_log_retention_s();
+        let age_ms = compute_expiry_age_ms(retention_s);
         let expiry_stamp = self.commit_clock.get_reading().subtract_ms(age_ms);
+        let expiry_stamp = expiry_stamp.min(self.policy.value.find_held_log_start().unwrap_or(expiry_stamp));
         let is_due = start.max(self.buckets.log_state.first_stamp)
             < expiry_stamp.subtract_ms((age_ms / TRIM_DIVISOR).max(MIN_TRIM_INTERVAL_MS));
         let mut new_start = if is_due { expiry_stamp.min(end) } else { start };
@@ -127,7 +129,9 @@ impl ObjectMachine {
             }
         }
         if new_start > start {
-            self.remove_log_entries(new_start, new_start);
+            let state = &mut self.buckets.log_state;
+            *if retention_s > 0 { &mut state.start } else { &mut state.unnamed_start } = new_start;
+            self.remove_log_entries(new_start);
         }
     }
 
@@ -136,18 +140,17 @@ impl ObjectMachine {
         if Feature::ChangeFeed.is_enabled(context.cluster_version) {
             self.finish_log_row();
             self.advance_commit_clock(context);
-            let start = self.commit_clock.assign_stamp().get_successor();
+            self.buckets.log_state.start = self.commit_clock.assign_stamp().get_successor();
             self.buckets.log_state.parent = None;
-            self.remove_log_entries(start, CommitStamp(u64::MAX));
+            self.remove_log_entries(CommitStamp(u64::MAX));
         }
     }
 
-    /// Makes `new_start` the start of the log, and deletes the rows below `row_end`.
-    fn remove_log_entries(&mut self, new_start: CommitStamp, row_end: CommitStamp) {
+    /// Stores the raised start of the log, and deletes the rows below `row_end`.
+    fn remove_log_entries(&mut self, row_end: CommitStamp) {
         let [start_key, end_key] =
             [CommitStamp::default(), row_end].map(|stamp| encode_log_key(self.shard_id, stamp));
         self.pipeline.open_proposal().1.delete_range(&start_key, &end_key);
-        self.buckets.log_state.start = new_start;
         self.write_log_state();
     }
 }

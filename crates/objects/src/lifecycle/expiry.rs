@@ -43,7 +43,9 @@ impl WrittenKeys {
         let subjects: &[Subject] = match mutation {
             _ if self.is_incomplete() => &[],
             Mutation::CreateUpload { .. } => &[],
-            Mutation::Put(_) | Mutation::Delete | Mutation::UpdateMetadata(_) => &[Subject::LatestVersion],
+            Mutation::Put(_) | Mutation::Restore { .. } | Mutation::Delete | Mutation::UpdateMetadata(_) => {
+                &[Subject::LatestVersion]
+            }
             Mutation::DeleteVersion { .. } | Mutation::Relocate(_) | Mutation::Import(_) => {
                 &[Subject::LatestVersion, Subject::History]
             }
@@ -93,6 +95,7 @@ impl ObjectMachine {
             }
         };
         let write = KeyWrite {
+            hold_id: None,
             condition: Condition::None,
             mutation,
             version_base: settings.version_base,

@@ -3,7 +3,7 @@
 use super::*;
 
 fn build_hold(hold_id: u64) -> ShardHold {
-    ShardHold { hold_id, scope: HoldScope::ALL, is_recovery: false }
+    ShardHold { hold_id, scope: HoldScope::ALL, is_recovery: false, is_backup: false }
 }
 
 fn build_request(shard: &Shard, policy: RetentionPolicy) -> ShardRequest {
@@ -129,4 +129,31 @@ fn hold_all_garbage_of_a_recovered_shard_that_has_lost_the_start() {
     assert_eq!(list_volume_ids(&mut shard, Some(0)), []);
     set_holds(&mut shard, 2, &[]);
     assert_eq!(list_volume_ids(&mut shard, Some(0)), [1]);
+}
+
+#[test]
+fn list_no_location_that_an_unapplied_restore_references_when_its_hold_ends() {
+    let mut shard = Shard::new();
+    put_volumes(&mut shard, &[1]);
+    set_holds(&mut shard, 1, &[ShardHold { is_backup: true, ..build_hold(1) }]);
+    put_volumes(&mut shard, &[]);
+    shard.advance_time(1);
+    let build_restore = |shard: &mut Shard| {
+        let content =
+            Box::new(ObjectContent { locations: vec![build_location(1)], ..ObjectContent::default() });
+        build_write(KEY, shard.generate_uuid(), Condition::None, Mutation::Restore { hold_id: 1, content })
+    };
+    let (restore, late_restore) = (build_restore(&mut shard), build_restore(&mut shard));
+    let restore_id = shard.submit_request(restore);
+    shard.finish_reads();
+    shard.submit_request(build_request(&shard, RetentionPolicy { version: 2, ..RetentionPolicy::default() }));
+    let scan_id = shard.submit_request(build_scan(ScanKind::Garbage { min_age_ms: Some(0) }));
+    shard.finish_reads();
+    assert!(matches!(shard.take_answer(scan_id), Ok(Reply::Scan(page)) if page.entries.is_empty()));
+    shard.run_until_idle();
+    assert!(get_version(shard.take_answer(restore_id)) > 0);
+    assert_eq!(
+        shard.execute_request(late_restore),
+        build_answer(WriteOutcome::Failed(WriteFailure::HoldEnded))
+    );
 }

@@ -21,6 +21,9 @@ pub struct ReadChanges {
     pub max_changes: Option<u32>,
     /// How long to wait for a first change. The operation's timeout limits it.
     pub wait_ms: u32,
+    /// For a backup: a [`crate::HoldKind::Backup`] hold. The page then also has the changes of buckets without a feed, whose
+    /// `bucket` is [`crate::UNNAMED_BUCKET`]. `start_time` defaults to the start of the hold.
+    pub hold_id: Option<u64>,
 }
 
 impl ReadChanges {
@@ -84,6 +87,8 @@ pub struct Change {
     pub record: Option<Record>,
     /// Of `version`, also if that has no record.
     pub modified_at: Timestamp,
+    /// Likewise. An imported delete marker can have one above its version.
+    pub revision: u64,
     /// Whether `version` is the key's latest after the change.
     pub is_latest: bool,
     pub is_delete_marker: bool,

@@ -42,6 +42,7 @@ impl World {
         }
         let expired_until = self.finish_expiry()?;
         let change_pages = self.check_consumers()?;
+        let backup = self.finish_backup()?;
         for index in 0..self.model.buckets.len() {
             let name = self.model.buckets[index].name;
             if name == UPDATED_BUCKET {
@@ -64,6 +65,10 @@ impl World {
                 check_garbage_holds(&self.model.holds.calls, name, history).map_err(describe_violation)?;
             if let Some(pages) = &change_pages {
                 check_change_feed(name, history, &group_changes(pages)).map_err(describe_violation)?;
+            }
+            if let Some(backup) = &backup {
+                self.check_restores(backup, name, &contents, change_pages.as_deref())
+                    .map_err(describe_violation)?;
             }
             self.activity.add_count("model_locations_held", held_count);
             self.activity.add_count("model_keys_linearized", report.linearized_key_count);

@@ -13,7 +13,7 @@ const RELEASE_TIMEOUT: Nanos = 60 * SECOND;
 pub(super) struct HoldWorkload {
     is_enabled: bool,
     pub calls: Vec<RecordedCall>,
-    creation_count: u64,
+    pub creation_count: u64,
 }
 
 impl HoldWorkload {
@@ -38,6 +38,7 @@ impl HoldWorkload {
                     name: format!("hold-{}", self.creation_count),
                     duration_s: random.choose_item(&[1, 2, 5, 30]),
                     buckets: Vec::from_iter(random.draw_bool(0.8).then(|| bucket.to_owned())),
+                    ..Default::default()
                 })
             }
         };
@@ -46,7 +47,7 @@ impl HoldWorkload {
 }
 
 impl World {
-    /// Returns once no shard holds garbage.
+    /// Returns once no shard holds garbage, except for a backup that is still running.
     pub fn release_all_holds(&mut self) -> CheckResult {
         if self.model.holds.creation_count == 0 {
             return Ok(());
@@ -63,7 +64,11 @@ impl World {
                     ));
                 }
             };
-            let holds = Vec::from_iter(listing.holds.iter().filter(|hold| hold.state != HoldState::Released));
+            let holds = listing
+                .holds
+                .iter()
+                .filter(|hold| self.model.backup.is_none() || hold.name != super::backup::HOLD_NAME);
+            let holds = Vec::from_iter(holds.filter(|hold| hold.state != HoldState::Released));
             if holds.is_empty() && listing.unconfirmed_shard_count == 0 {
                 return Ok(());
             } else if self.get_time() > deadline {

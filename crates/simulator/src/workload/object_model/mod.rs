@@ -1,6 +1,7 @@
 //! Traffic for versions, relocation, import, uploads and garbage. It has buckets of its own, whose histories
 //! are checked against the reference model.
 
+mod backup;
 mod change_feed;
 mod final_checks;
 mod holds;
@@ -15,6 +16,7 @@ use zonemeta_protocol::{
     BucketOptions, ErrorCode, Location, Mutation, Operation, Output, PartReference, RequestId, Timestamp,
 };
 
+use self::backup::BackupWorkload;
 use self::change_feed::FeedWorkload;
 use self::holds::HoldWorkload;
 use crate::random::Random;
@@ -64,6 +66,7 @@ pub struct ModelWorkload {
     location_count: u64,
     holds: HoldWorkload,
     feed: FeedWorkload,
+    backup: Option<BackupWorkload>,
 }
 
 impl ModelBucket {
@@ -159,6 +162,13 @@ impl ModelWorkload {
             buckets.extend((is_possible && random.draw_bool(0.4)).then_some(bucket));
         }
         ModelWorkload { buckets, feed, holds: HoldWorkload::generate(random), ..ModelWorkload::default() }
+    }
+
+    /// A backup has its own random numbers, so that the other runs do not depend on it.
+    pub fn add_backup(mut self, scenario: &Scenario, mut random: Random) -> ModelWorkload {
+        self.backup = BackupWorkload::generate(random.draw_seed())
+            .filter(|_| self.is_enabled() && scenario.upgrade_time.is_none());
+        self
     }
 
     pub fn is_enabled(&self) -> bool {

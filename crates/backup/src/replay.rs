@@ -1,0 +1,149 @@
+//! The state of one key at a time, from a scan and the key's changes.
+//!
+//! The scan is no snapshot, but the changes start before it, and the restored time is after it. A version that no change up
+//! to that time touches therefore existed throughout the scan, and for any other the last such change decides.
+
+use std::collections::BTreeMap;
+
+use zonemeta_protocol::{
+    ChangeType, Condition, Error, ObjectContent, PackedRecord, Record, RecordStamp, Timestamp,
+};
+
+use crate::{StoredChange, describe_damage};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version {
+    pub record: Record,
+    pub is_delete_marker: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct KeyHistory {
+    /// By version: those of the restored time, with their last known locations.
+    pub restored: BTreeMap<u64, Version>,
+    /// The key's record after the last change.
+    pub current: Option<Record>,
+    /// Of the last change after the restored time, other than a relocation.
+    changed_at: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UndoOptions {
+    pub changed_after: Option<Timestamp>,
+    pub changed_before: Option<Timestamp>,
+    pub deletes_newer: bool,
+}
+
+/// What a restore in the source cluster does with a key.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Undo {
+    /// It has the content of the restored time.
+    Unchanged,
+    /// Its last change is outside the selected times.
+    Unselected,
+    /// It had no record at the restored time, and stays.
+    Newer,
+    Put(Condition, ObjectContent),
+    Delete(Condition),
+}
+
+fn decode_version(bytes: &[u8]) -> Result<Version, Error> {
+    let describe_error = |error| describe_damage("a record", error);
+    let packed = PackedRecord::parse_bytes(bytes).map_err(describe_error)?;
+    let RecordStamp { version, revision, modified_at } = packed.stamp;
+    let record =
+        Record { version, revision, modified_at, content: packed.decode_content().map_err(describe_error)? };
+    Ok(Version { record, is_delete_marker: packed.is_delete_marker() })
+}
+
+fn insert_version(versions: &mut BTreeMap<u64, Version>, bytes: &[u8]) -> Result<(), Error> {
+    let version = decode_version(bytes)?;
+    versions.insert(version.record.version, version);
+    Ok(())
+}
+
+fn apply_change(versions: &mut BTreeMap<u64, Version>, change: &StoredChange) -> Result<(), Error> {
+    change.removed_version.and_then(|version| versions.remove(&version));
+    if !change.record.is_empty() {
+        insert_version(versions, &change.record)?;
+    }
+    Ok(())
+}
+
+fn find_current_record(versions: &BTreeMap<u64, Version>) -> Option<&Record> {
+    versions.values().next_back().filter(|version| !version.is_delete_marker).map(|version| &version.record)
+}
+
+impl KeyHistory {
+    /// `scanned` has packed records. `earlier` has the changes up to the restored time, and `later` the others.
+    pub fn replay_changes(
+        scanned: &[impl AsRef<[u8]>],
+        earlier: &[StoredChange],
+        later: &[StoredChange],
+    ) -> Result<KeyHistory, Error> {
+        let mut restored = BTreeMap::new();
+        scanned.iter().try_for_each(|record| insert_version(&mut restored, record.as_ref()))?;
+        earlier.iter().try_for_each(|change| apply_change(&mut restored, change))?;
+        if later.is_empty() {
+            return Ok(KeyHistory {
+                current: find_current_record(&restored).cloned(),
+                restored,
+                changed_at: None,
+            });
+        }
+        let (mut present, mut changed_at) = (restored.clone(), None);
+        for change in later {
+            if change.change_type == ChangeType::Relocate {
+                follow_relocation(&mut restored, &present, &decode_version(&change.record)?.record);
+            } else {
+                changed_at = Some(change.committed_at);
+            }
+            apply_change(&mut present, change)?;
+        }
+        Ok(KeyHistory { restored, current: find_current_record(&present).cloned(), changed_at })
+    }
+
+    /// Whether only a bucket with versioning can hold the restored versions.
+    pub fn needs_versioning(&self) -> bool {
+        self.restored.len() > 1 || self.restored.values().any(|version| version.is_delete_marker)
+    }
+
+    pub fn plan_undo(self, options: &UndoOptions) -> Undo {
+        let content = find_current_record(&self.restored).map(|record| &record.content);
+        let is_selected = options.changed_after.is_none_or(|time| self.changed_at > Some(time))
+            && options.changed_before.is_none_or(|time| self.changed_at < Some(time));
+        let condition = self.current.as_ref().map_or(Condition::IfAbsent, |record| Condition::IfRevision {
+            revision: record.revision,
+            version: Some(record.version),
+        });
+        match content {
+            _ if content == self.current.as_ref().map(|record| &record.content) => Undo::Unchanged,
+            _ if !is_selected => Undo::Unselected,
+            Some(content) => Undo::Put(condition, content.clone()),
+            None if options.deletes_newer => Undo::Delete(condition),
+            None => Undo::Newer,
+        }
+    }
+}
+
+/// Also moves a removed version whose locations a later put has kept, because the relocation releases its bytes too.
+fn follow_relocation(
+    restored: &mut BTreeMap<u64, Version>,
+    present: &BTreeMap<u64, Version>,
+    relocated: &Record,
+) {
+    let Some(previous) = present.get(&relocated.version).map(|version| &version.record.content.locations)
+    else {
+        return;
+    };
+    for Version { record, .. } in
+        restored.values_mut().filter(|version| version.record.content.locations == *previous)
+    {
+        if record.version == relocated.version {
+            record.revision = relocated.revision;
+        } else if previous.is_empty() || present.contains_key(&record.version) {
+            continue;
+        }
+        record.content.locations.clone_from(&relocated.content.locations);
+    }
+}

@@ -1,0 +1,64 @@
+//! Checks what a restore gives a key against the key's changes since the creation of its bucket.
+
+use std::collections::BTreeMap;
+
+use zonemeta_protocol::{Change, ChangeType, Location, Record, Timestamp};
+
+/// `restored` has each version, with `None` for a delete marker.
+pub fn check_restored_key(
+    changes: &[&Change],
+    as_of: Timestamp,
+    restored: &BTreeMap<u64, Option<&Record>>,
+) -> Result<(), String> {
+    let (earlier, later) = changes.split_at(changes.partition_point(|change| change.committed_at <= as_of));
+    let mut expected = BTreeMap::new();
+    for change in earlier {
+        expected.retain(|&version, _| !is_removed_by(version, change));
+        if change.change_type != ChangeType::DeleteVersion
+            && (change.record.is_some() || change.is_delete_marker)
+        {
+            expected.insert(change.version, change.record.as_ref());
+        }
+    }
+    let is_equal = |(expected, restored): (&Option<&Record>, &Option<&Record>)| match (expected, restored) {
+        (Some(expected), Some(restored)) => is_record_restored(expected, restored, later),
+        _ => expected == restored,
+    };
+    if expected.keys().eq(restored.keys()) && expected.values().zip(restored.values()).all(is_equal) {
+        return Ok(());
+    }
+    Err(format!(
+        "the restore as of {as_of} has {restored:?}; expected {expected:?}, before the changes {later:?}"
+    ))
+}
+
+fn is_removed_by(version: u64, change: &Change) -> bool {
+    change.replaced_version == Some(version)
+        || (change.change_type, change.version) == (ChangeType::DeleteVersion, version)
+}
+
+/// The locations are those of the version's last relocation. Once it is removed, its bytes can move with another version.
+fn is_record_restored(expected: &Record, restored: &Record, later: &[&Change]) -> bool {
+    fn find_relocation<'a>(change: &&'a Change) -> Option<&'a Vec<Location>> {
+        change
+            .record
+            .as_ref()
+            .filter(|_| change.change_type == ChangeType::Relocate)
+            .map(|record| &record.content.locations)
+    }
+    let (while_present, after_removal) = later.split_at(
+        later.iter().position(|change| is_removed_by(expected.version, change)).unwrap_or(later.len()),
+    );
+    let own_changes = while_present.iter().filter(|change| change.version == expected.version);
+    let last_locations =
+        own_changes.filter_map(find_relocation).next_back().unwrap_or(&expected.content.locations);
+    let mut normalized = Record { revision: expected.revision, ..restored.clone() };
+    let locations = std::mem::replace(&mut normalized.content.locations, expected.content.locations.clone());
+    normalized == *expected
+        && restored.revision >= expected.revision
+        && after_removal
+            .iter()
+            .filter_map(find_relocation)
+            .chain([last_locations])
+            .any(|allowed| *allowed == locations)
+}

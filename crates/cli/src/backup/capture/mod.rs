@@ -1,0 +1,200 @@
+//! `zonemeta backup`. Its only state is in the backup's files, so it resumes after any failure by reading them.
+
+mod generations;
+mod shares;
+mod writer;
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+use zonemeta_client::{Client, Options};
+use zonemeta_protocol::{Error, ErrorCode, Feature, GarbageHolds, Operation, Output};
+
+use self::writer::Ending;
+use super::floors::Source;
+use super::location::{IDENTITY_NAME, Identity, Location};
+use super::processes::ProcessArguments;
+use super::{DEFAULT_TIMEOUT, get_error_code, repeat_request};
+use crate::holds::parse_hold_duration;
+use crate::output::{print_json, print_line, print_notice};
+use crate::session::Session;
+
+/// The delay before `--follow` continues after a failure.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct BackupArguments {
+    /// A directory, or s3://BUCKET/PREFIX. An existing backup of this cluster is continued
+    location: String,
+    /// Keep appending changes, until SIGINT or SIGTERM
+    #[arg(long)]
+    follow: bool,
+    /// Keep each backed-up time restorable for at least this long [default: that of the existing backup, or 24h]
+    #[arg(long, value_name = "DURATION", value_parser = parse_hold_duration)]
+    hold: Option<u64>,
+    /// Start a new scan after this long, so that older files and garbage can be released [default: that of --hold]
+    #[arg(long, value_name = "DURATION", value_parser = parse_hold_duration)]
+    scan_interval: Option<u64>,
+    #[command(flatten)]
+    processes: ProcessArguments,
+}
+
+struct BackupJob {
+    session: Session,
+    client: Client,
+    timeout: Duration,
+    arguments: BackupArguments,
+    location: Location,
+    backup_id: String,
+    /// Whether the process finishes once its scan is complete.
+    is_stopping: Cell<bool>,
+    /// Whether `--hold` has been compared with the existing backup.
+    has_started: Cell<bool>,
+}
+
+pub async fn run_backup(session: &Session, arguments: BackupArguments) -> Result<()> {
+    arguments.processes.validate()?;
+    let timeout = session.timeout.unwrap_or(DEFAULT_TIMEOUT);
+    let session = Session { client: session.client.with_timeout(timeout), ..session.clone() };
+    let placement = repeat_request(timeout, async || session.client.get_placement(None).await).await?;
+    Feature::ChangeFeed.check_enabled(placement.cluster_version, "`zonemeta backup`")?;
+    let location = Location::open(&arguments.location, true)?;
+    let backup_id =
+        claim_location(&location, repeat_request(timeout, async || Source::fetch(&session).await).await?)
+            .await?;
+    let (client, is_stopping) = (session.client.clone(), Cell::new(!arguments.follow));
+    let job = BackupJob {
+        session,
+        client,
+        timeout,
+        arguments,
+        location,
+        backup_id,
+        is_stopping,
+        has_started: false.into(),
+    };
+    tokio::select! {
+        result = job.write_generations() => result?,
+        result = job.handle_signals(), if job.arguments.follow => result?,
+    }
+    job.print_summary().await
+}
+
+/// Returns the ID of the backup, after creating one in an empty location.
+async fn claim_location(location: &Location, source: Source) -> Result<String> {
+    let names = location.list_names().await?;
+    let (identity, cluster_id) =
+        (location.read_document::<Identity>(IDENTITY_NAME).await?, source.cluster_id);
+    let identity = match (identity, names.iter().find(|name| *name != "lost+found")) {
+        (Some(identity), _) => identity,
+        (None, Some(name)) => {
+            let message = format!(
+                "LOCATION has {name:?} and no {IDENTITY_NAME}; expected a backup, or an empty location"
+            );
+            return Err(Error::invalid_argument(message).into());
+        }
+        (None, None) => {
+            let backup_id = format!("{:016x}", rand::random::<u64>());
+            location.create_document(IDENTITY_NAME, Identity { backup_id, source }).await?
+        }
+    };
+    if identity.source.cluster_id != cluster_id {
+        let message = format!(
+            "LOCATION has a backup of cluster {}; expected one of {cluster_id}",
+            identity.source.cluster_id
+        );
+        return Err(Error::invalid_argument(message).into());
+    }
+    Ok(identity.backup_id)
+}
+
+impl BackupJob {
+    async fn write_generations(&self) -> Result<()> {
+        // The latest generation that cannot be continued.
+        let mut broken_number = None;
+        loop {
+            let result = async {
+                let backup = self.prepare_generation(broken_number).await?;
+                let number = backup.generations.last().map(|generation| generation.number);
+                anyhow::Ok((number, self.write_generation(backup).await?))
+            };
+            let error = match result.await {
+                Ok((_, Ending::Finished)) => return Ok(()),
+                Ok((_, Ending::Superseded)) => continue,
+                Ok((_, Ending::Broken(error))) if broken_number.is_some() && self.is_stopping.get() => {
+                    return Err(error);
+                }
+                Ok((number, Ending::Broken(error))) => {
+                    print_notice(format_args!(
+                        "Starting a new scan, after a gap in the restorable times: {error:#}"
+                    ));
+                    broken_number = number;
+                    continue;
+                }
+                Err(error) => error,
+            };
+            let is_permanent = get_error_code(&error)
+                .is_some_and(|code| !matches!(code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown));
+            if is_permanent || self.is_stopping.get() {
+                return Err(error);
+            }
+            print_notice(format_args!("Retrying: {error:#}"));
+            tokio::time::sleep(RESTART_DELAY).await;
+        }
+    }
+
+    /// The first signal lets the process finish as without `--follow`, and the second ends it.
+    async fn handle_signals(&self) -> Result<()> {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        loop {
+            tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+            anyhow::ensure!(
+                !self.is_stopping.replace(true),
+                "interrupted; repeat the command to continue the backup"
+            );
+            print_notice("Finishing the backup. A second signal interrupts it.");
+        }
+    }
+
+    async fn execute_operation(&self, operation: Operation) -> Result<Output> {
+        let options = Options::with_timeout(self.timeout);
+        repeat_request(self.timeout, async || self.client.execute(operation.clone(), options).await).await
+    }
+
+    /// The result also has the cluster's time.
+    async fn list_holds(&self) -> Result<GarbageHolds> {
+        repeat_request(self.timeout, async || self.client.list_garbage_holds().await).await
+    }
+
+    async fn print_summary(&self) -> Result<()> {
+        let backup = self.location.read_backup().await?;
+        let generation = backup.generations.last();
+        let is_complete = generation.is_some_and(|generation| generation.is_complete());
+        let scans = generation
+            .iter()
+            .flat_map(|generation| &generation.manifests)
+            .flat_map(|manifest| &manifest.scans);
+        let version_count: u64 = scans.map(|scan| scan.version_count).sum();
+        let interval = backup.list_intervals().pop().filter(|_| is_complete);
+        if self.session.is_json {
+            return print_json(&json!({
+                "is_complete": is_complete,
+                "version_count": version_count,
+                "start_time": interval.map(|interval| interval.start),
+                "end_time": interval.map(|interval| interval.end),
+                "restorable_until": interval.map(|interval| interval.restorable_until),
+            }));
+        }
+        match interval {
+            Some(interval) => print_line(format_args!(
+                "Backed up {version_count} versions. Any time from {} to {} is restorable until {}",
+                interval.start, interval.end, interval.restorable_until
+            )),
+            None => print_line("This process has finished. The backup is complete once the others have too."),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Joins the scan of some partitions with their changes, in bounded memory.
+
+use std::pin::pin;
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use zonemeta_backup::{
+    FeedProgress, KeyHistory, KeyJoin, KeySelection, RestoredBucket, ScannedVersion, iter_entries,
+};
+use zonemeta_protocol::{PositionRange, Timestamp};
+
+use super::RestoreJob;
+use super::reader::StoredPartition;
+use crate::backup::{RETRY_DELAY, repeat_request};
+
+/// For the changes of one pass. Beyond it, the keys are divided among more passes.
+const MAX_CHANGE_BYTES: usize = 128 << 20;
+/// For each partition.
+const CONCURRENT_WRITE_COUNT: usize = 256;
+
+impl RestoreJob<'_> {
+    /// Runs `visit` concurrently for each key of `selection` in the adjacent `partitions`. With `present`, the source's
+    /// changes up to that time count too, and a key without a change after the restored time is skipped.
+    pub(super) async fn visit_keys<'a>(
+        &self,
+        partitions: &[StoredPartition<'_>],
+        selection: KeySelection<'a>,
+        present: Option<Timestamp>,
+        visit: &impl AsyncFn(&'a RestoredBucket, String, KeyHistory) -> Result<()>,
+    ) -> Result<()> {
+        let range = PositionRange {
+            start: partitions[0].range.start.clone(),
+            end: partitions[partitions.len() - 1].range.end.clone(),
+        };
+        let mut selections = vec![selection];
+        while let Some(selection) = selections.pop() {
+            let mut join = KeyJoin::new(selection.clone(), range.clone(), self.as_of, present.is_some());
+            if !self.collect_changes(&mut join, partitions, &range, present).await? {
+                selections.extend(selection.divide_keys());
+                continue;
+            } else if !join.needs_scan() {
+                continue;
+            }
+            for file in partitions.iter().flat_map(|partition| partition.scan_files) {
+                let entries = self.reader.read_scan_file(file).await?;
+                let keys = iter_entries::<ScannedVersion>(&file.name, &entries)
+                    .filter_map(|version| version.and_then(|version| join.add_version(version)).transpose());
+                visit_concurrently(keys, visit).await?;
+            }
+            visit_concurrently(join.into_remaining_keys(), visit).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns false if the changes exceed the memory limit.
+    async fn collect_changes(
+        &self,
+        join: &mut KeyJoin<'_>,
+        partitions: &[StoredPartition<'_>],
+        range: &PositionRange,
+        present: Option<Timestamp>,
+    ) -> Result<bool> {
+        let mut blocks = pin!(self.reader.read_changes(range));
+        while let Some(changes) = blocks.try_next().await? {
+            join.add_changes(changes);
+            if join.exceeds_size(MAX_CHANGE_BYTES) {
+                return Ok(false);
+            }
+        }
+        for partition in partitions.iter().filter(|_| present.is_some()) {
+            let mut feed = FeedProgress::from_time(self.reader.interval.end);
+            loop {
+                let changes = self.read_source_changes(partition, &mut feed).await?;
+                let is_idle = changes.is_empty();
+                join.add_changes(changes);
+                if join.exceeds_size(MAX_CHANGE_BYTES) {
+                    return Ok(false);
+                } else if feed.resolved_time >= present {
+                    break;
+                } else if is_idle {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    pub(super) async fn read_source_changes(
+        &self,
+        partition: &StoredPartition<'_>,
+        feed: &mut FeedProgress,
+    ) -> Result<Vec<zonemeta_backup::StoredChange>> {
+        let operation =
+            feed.build_operation(partition.text, self.reader.interval.generations[0].plan.hold_id);
+        let output = repeat_request(self.timeout, async || {
+            self.client.execute(operation.clone(), self.get_options()).await
+        })
+        .await?;
+        Ok(feed.handle_output(output)?)
+    }
+}
+
+async fn visit_concurrently<'a>(
+    keys: impl Iterator<Item = Result<zonemeta_backup::JoinedKey<'a>, zonemeta_protocol::Error>>,
+    visit: &impl AsyncFn(&'a RestoredBucket, String, KeyHistory) -> Result<()>,
+) -> Result<()> {
+    let visits = stream::iter(keys).map(async |key| {
+        let (bucket, key, history) = key?;
+        visit(bucket, key, history).await
+    });
+    visits.buffer_unordered(CONCURRENT_WRITE_COUNT).try_collect().await
+}

@@ -1,0 +1,277 @@
+//! `zonemeta restore`. It checks the backup, and then either fills another cluster or undoes changes in the source.
+
+mod buckets;
+mod in_place;
+mod keys;
+mod loading;
+mod reader;
+
+use std::cell::RefCell;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Serialize;
+use zonemeta_backup::Interval;
+use zonemeta_client::{Client, Options};
+use zonemeta_protocol::limits::validate_bucket_name;
+use zonemeta_protocol::{Error, ErrorCode, Feature, Mutation, Operation, Output, Timestamp, WriteTarget};
+
+pub use self::loading::RESTORE_HOLD_PREFIX;
+use self::reader::BackupReader;
+use super::format::HoldRecord;
+use super::location::{IDENTITY_NAME, Identity, Location};
+use super::processes::ProcessArguments;
+use super::progress::Progress;
+use super::restorability::check_backup_hold;
+use super::{DEFAULT_TIMEOUT, repeat_request};
+use crate::output::{print_json, print_line, print_notice};
+use crate::scan::parse_time;
+use crate::session::Session;
+
+#[derive(clap::Args)]
+pub struct RestoreArguments {
+    /// The directory or the S3 URL of `zonemeta backup`
+    location: String,
+    /// The RFC 3339 time to restore [default: the latest in the backup]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    as_of: Option<Timestamp>,
+    /// Restore only this bucket
+    #[arg(long, value_name = "NAME")]
+    bucket: Option<String>,
+    /// Restore only the keys with this prefix
+    #[arg(
+        long,
+        requires = "bucket",
+        default_value = "",
+        hide_default_value = true,
+        allow_hyphen_values = true
+    )]
+    prefix: String,
+    /// In the source cluster: leave the keys whose last change is not after this time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    changed_after: Option<Timestamp>,
+    /// In the source cluster: leave the keys whose last change is not before this time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    changed_before: Option<Timestamp>,
+    /// In the source cluster: delete the keys that did not exist at --as-of
+    #[arg(long)]
+    delete_newer: bool,
+    /// Check the backup and count the writes, without making any
+    #[arg(long)]
+    dry_run: bool,
+    /// State that every location still holds its bytes, although the backup's garbage hold has ended
+    #[arg(long)]
+    assume_bytes_exist: bool,
+    /// Verify only the scan files that this process restores, because a dry run has verified all
+    #[arg(long)]
+    verify_own_files: bool,
+    /// The latest inventory.toml of the source [default: assume that it has taken at most seven epochs since the backup]
+    #[arg(long, value_name = "FILE")]
+    source_inventory: Option<PathBuf>,
+    #[command(flatten)]
+    processes: ProcessArguments,
+}
+
+/// Of versions in another cluster, and of keys in the source.
+#[derive(Default, Serialize)]
+struct Counts {
+    restored_count: u64,
+    /// Needed no write.
+    unchanged_count: u64,
+    deleted_count: u64,
+    /// Left because of `--changed-after` or `--changed-before`.
+    unselected_count: u64,
+    /// Left for lack of `--delete-newer`.
+    newer_count: u64,
+    /// Left because another client wrote them during the restore.
+    conflict_count: u64,
+}
+
+struct RestoreJob<'a> {
+    session: &'a Session,
+    client: &'a Client,
+    timeout: Duration,
+    arguments: &'a RestoreArguments,
+    identity: Identity,
+    as_of: Timestamp,
+    reader: BackupReader<'a>,
+    counts: RefCell<Counts>,
+    progress: RefCell<Progress>,
+}
+
+pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Result<()> {
+    validate_arguments(&arguments)?;
+    let timeout = session.timeout.unwrap_or(DEFAULT_TIMEOUT);
+    let session = &Session { client: session.client.with_timeout(timeout), ..session.clone() };
+    let (client, location) = (&session.client, &Location::open(&arguments.location, false)?);
+    let identity: Identity = location.read_document(IDENTITY_NAME).await?.ok_or_else(|| {
+        Error::invalid_argument(format!(
+            "LOCATION {:?} has no {IDENTITY_NAME}; expected a backup",
+            arguments.location
+        ))
+    })?;
+    let placement = repeat_request(timeout, async || client.get_placement(None).await).await?;
+    Feature::GarbageHolds.check_enabled(placement.cluster_version, "`zonemeta restore`")?;
+    let is_source = repeat_request(timeout, async || session.fetch_cluster_id().await).await?
+        == identity.source.cluster_id;
+    let backup = location.read_backup().await?;
+    let now = repeat_request(timeout, async || client.list_garbage_holds().await).await?.current_time;
+    let interval = backup.select_interval(arguments.as_of, is_source.then_some(now))?;
+    check_hold(client, timeout, &arguments, &interval, interval.restorable_until).await?;
+    let as_of = arguments.as_of.unwrap_or(interval.end);
+    let verified_by = arguments.verify_own_files.then_some(arguments.processes);
+    let reader = BackupReader::verify_files(location, interval, verified_by).await?;
+    let (counts, progress) = (RefCell::default(), Progress::new(0).into());
+    let job = RestoreJob {
+        session,
+        client,
+        timeout,
+        arguments: &arguments,
+        identity,
+        as_of,
+        reader,
+        counts,
+        progress,
+    };
+    let result = if is_source { job.undo_changes(now).await } else { job.load_cluster().await };
+    let result = async {
+        result?;
+        // A running backup has extended the time meanwhile.
+        let restorable_until =
+            location.read_backup().await?.compute_restorable_until(&interval.generations[0].plan);
+        check_hold(client, timeout, &arguments, &interval, restorable_until.max(interval.restorable_until))
+            .await
+    };
+    result.await.inspect_err(|_| job.report_interruption())?;
+    job.print_summary(is_source)
+}
+
+fn validate_arguments(arguments: &RestoreArguments) -> Result<(), Error> {
+    arguments.processes.validate()?;
+    if let Some((after, before)) =
+        arguments.changed_after.zip(arguments.changed_before).filter(|(after, before)| after >= before)
+    {
+        return Err(Error::invalid_argument(format!(
+            "--changed-before is {before}; expected a time after --changed-after, {after}"
+        )));
+    }
+    arguments.bucket.as_deref().map_or(Ok(()), validate_bucket_name)
+}
+
+async fn check_hold(
+    client: &Client,
+    timeout: Duration,
+    arguments: &RestoreArguments,
+    interval: &Interval<'_>,
+    restorable_until: Timestamp,
+) -> Result<()> {
+    if arguments.assume_bytes_exist {
+        return Ok(());
+    }
+    let plan = &interval.generations[0].plan;
+    let record = HoldRecord { hold_id: plan.hold_id, name: plan.hold_name.clone(), restorable_until };
+    repeat_request(timeout, async || check_backup_hold(client, &record).await).await
+}
+
+impl RestoreJob<'_> {
+    fn get_options(&self) -> Options {
+        Options::with_timeout(self.timeout)
+    }
+
+    fn is_bucket_selected(&self, name: &str) -> bool {
+        self.arguments.bucket.as_ref().is_none_or(|selected| selected == name)
+    }
+
+    fn describe_missing_bucket(&self) -> Option<Error> {
+        let (name, as_of) = (self.arguments.bucket.as_ref()?, self.as_of);
+        Some(Error::new(
+            ErrorCode::NoSuchBucket,
+            format!("--bucket is {name:?}, and the backup has no such bucket at {as_of}"),
+        ))
+    }
+
+    /// Every attempt has the same request ID, so a condition fails only for another client's write.
+    async fn write_key(
+        &self,
+        creation_token: u64,
+        target: WriteTarget,
+        mutation: Mutation,
+    ) -> Result<Output> {
+        let mut operation = Operation::WriteToBucket { creation_token, target, mutation: Box::new(mutation) };
+        let send_request = async || {
+            let result = self.client.execute(operation.clone(), self.get_options()).await;
+            if let (
+                Err(Error { request_id: Some(request_id), .. }),
+                Operation::WriteToBucket { target, .. },
+            ) = (&result, &mut operation)
+            {
+                target.request_id = Some(request_id.clone());
+            }
+            result
+        };
+        repeat_request(self.timeout, send_request).await
+    }
+
+    fn add_count(&self, select_count: fn(&mut Counts) -> &mut u64) {
+        let mut counts = self.counts.borrow_mut();
+        *select_count(&mut counts) += 1;
+        let total_count = counts.restored_count + counts.unchanged_count + counts.deleted_count;
+        self.progress.borrow_mut().print_if_due(total_count, format_args!("as of {}", self.as_of));
+    }
+
+    fn report_interruption(&self) {
+        let Counts { restored_count, deleted_count, .. } = *self.counts.borrow();
+        if !self.arguments.dry_run && restored_count + deleted_count > 0 {
+            print_notice(format_args!(
+                "Restored {restored_count} objects and deleted {deleted_count} before the error. To continue, repeat the command with --as-of {}.",
+                self.as_of
+            ));
+        }
+    }
+
+    fn print_summary(&self, is_source: bool) -> Result<()> {
+        #[derive(Serialize)]
+        struct Summary<'a> {
+            as_of: Timestamp,
+            start_time: Timestamp,
+            end_time: Timestamp,
+            is_in_place: bool,
+            is_dry_run: bool,
+            #[serde(flatten)]
+            counts: &'a Counts,
+        }
+        let (as_of, counts, is_dry_run) = (self.as_of, &*self.counts.borrow(), self.arguments.dry_run);
+        let Interval { start: start_time, end: end_time, .. } = self.reader.interval;
+        if self.session.is_json {
+            return print_json(&Summary {
+                as_of,
+                start_time,
+                end_time,
+                is_in_place: is_source,
+                is_dry_run,
+                counts,
+            });
+        }
+        let Counts {
+            restored_count,
+            unchanged_count,
+            deleted_count,
+            unselected_count,
+            newer_count,
+            conflict_count,
+        } = counts;
+        let [restored, deleted] =
+            if is_dry_run { ["Would restore", "delete"] } else { ["Restored", "deleted"] };
+        if is_source {
+            return print_line(format_args!(
+                "{restored} {restored_count} keys as of {as_of}, and {deleted} {deleted_count}. Left alone: {unchanged_count} with \
+                 the same content, {unselected_count} whose last change is outside the selected times, {newer_count} newer ones \
+                 (see --delete-newer), and {conflict_count} that were written meanwhile"
+            ));
+        }
+        print_line(format_args!(
+            "{restored} {restored_count} versions as of {as_of}; {unchanged_count} were present"
+        ))
+    }
+}

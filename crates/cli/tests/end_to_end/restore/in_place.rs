@@ -1,0 +1,121 @@
+//! Restores in the source cluster.
+
+use super::*;
+
+const KEY_COUNT: u64 = 300;
+
+fn get_volume(client: &HttpClient, bucket: &str, key: &str) -> Option<u64> {
+    let response = client.get_object(bucket, key);
+    (response.status != 404).then(|| response.expect_success()["locations"][0]["volume_id"].as_u64().unwrap())
+}
+
+#[test]
+fn undo_a_mass_delete_and_overwrite_and_change_nothing_else() {
+    let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, location) = (cluster.connect_http(0), directory.path().display());
+    for bucket in ["photos", "history"] {
+        client
+            .call_operation("create_bucket", json!({"bucket": bucket, "versioning": bucket == "history"}))
+            .expect_success();
+        (0..KEY_COUNT).for_each(|number| _ = put_volume(&client, bucket, &format!("u1/{number}"), number));
+        put_volume(&client, bucket, "u2/0", 1);
+    }
+    run_line(&cluster, &format!("backup {location}")).expect_success();
+    run_line(&cluster, "admin split photos u1/2").expect_success();
+    client
+        .call_operation("update_bucket", json!({"bucket": "photos", "change_retention_s": 0}))
+        .expect_success();
+    let as_of = mark_time();
+    for bucket in ["photos", "history"] {
+        let revision = client.get_object(bucket, "u1/0").expect_success()["revision"].clone();
+        let relocation = json!({"if_revision": revision, "locations": build_locations(7000)});
+        client.call_on_key("relocate_object", bucket, "u1/0", relocation).expect_success();
+        for key in (0..KEY_COUNT).step_by(2).map(|number| format!("u1/{number}")).chain(["u2/0".to_owned()]) {
+            client.delete_object(bucket, &key, json!({})).expect_version();
+        }
+        (1..KEY_COUNT)
+            .step_by(2)
+            .for_each(|number| _ = put_volume(&client, bucket, &format!("u1/{number}"), 8000));
+        put_volume(&client, bucket, "u1/new", 8000);
+    }
+    let mistake_end = mark_time();
+    ["photos", "history"].into_iter().for_each(|bucket| _ = put_volume(&client, bucket, "u1/1", 9000));
+    assert_eq!(list_garbage_volumes(&client, "photos"), [0; 0]);
+
+    for bucket in ["photos", "history"] {
+        let before = read_contents(&cluster);
+        let restore = |options: &str| {
+            let line = format!(
+                "restore {location} --as-of {as_of} --bucket {bucket} --prefix u1/ --changed-before {mistake_end} {options}"
+            );
+            let summary = run_line(&cluster, line.trim_end()).expect_json();
+            ["restored", "deleted", "unselected", "newer", "conflict"]
+                .map(|name| summary[format!("{name}_count")].as_u64().unwrap())
+        };
+        assert_eq!(restore("--dry-run --delete-newer"), [KEY_COUNT - 1, 1, 1, 0, 0]);
+        assert_eq!(
+            restore(&format!("--changed-after {}", as_of + jiff::SignedDuration::from_millis(1))),
+            [KEY_COUNT - 1, 0, 1, 1, 0]
+        );
+        for number in 0..KEY_COUNT {
+            let expected = [7000, 9000].get(number as usize).copied().unwrap_or(number);
+            assert_eq!(get_volume(&client, bucket, &format!("u1/{number}")), Some(expected));
+        }
+        assert_eq!(client.get_object(bucket, "u1/0").expect_success()["metadata"], json!({"origin": "0"}));
+        assert_eq!(restore("--delete-newer"), [0, 1, 1, 0, 0]);
+        assert_eq!(get_volume(&client, bucket, "u1/new"), None);
+        let select_others = |mut contents: Contents| {
+            contents.retain(|(name, key, _), _| name != bucket || !key.starts_with("u1/"));
+            contents
+        };
+        assert_eq!(select_others(read_contents(&cluster)), select_others(before));
+    }
+
+    let hold_id = run_line(&cluster, "admin holds list").expect_json()["holds"][0]["hold_id"].clone();
+    run_line(&cluster, &format!("admin holds release {hold_id} --accept-data-loss")).expect_success();
+    wait_until(|| {
+        list_garbage_volumes(&client, "photos").contains(&8000).then_some(()).ok_or("no garbage".to_owned())
+    });
+    let restore = format!("restore {location} --bucket photos --prefix u2/");
+    run_line(&cluster, &restore).expect_failure(4, "was released");
+    wait_until(|| {
+        let is_confirmed =
+            run_line(&cluster, "admin holds list").expect_json()["unconfirmed_shard_count"] == 0;
+        is_confirmed.then_some(()).ok_or("a shard has the hold".to_owned())
+    });
+    run_line(&cluster, &format!("{restore} --assume-bytes-exist --delete-newer"))
+        .expect_failure(4, "lacks some changes");
+    assert_eq!(
+        run_line(&cluster, &format!("{restore} --assume-bytes-exist")).expect_json()["restored_count"],
+        1
+    );
+    assert_eq!(get_volume(&client, "photos", "u2/0"), Some(1));
+}
+
+#[test]
+fn undo_the_deletion_and_the_recreation_of_buckets_that_are_newer_than_the_scan() {
+    let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let client = cluster.connect_http(0);
+    let _backup = spawn_backup(&cluster, directory.path(), "--follow");
+    wait_for_backup(&cluster, directory.path(), mark_time());
+    let keys = Vec::from_iter((0..20).map(|number| format!("key-{number}")));
+    for bucket in ["deleted", "recreated"] {
+        run_line(&cluster, &format!("bucket create {bucket}")).expect_success();
+        keys.iter().for_each(|key| _ = put_volume(&client, bucket, key, 1));
+    }
+    let as_of = mark_time();
+    for bucket in ["deleted", "recreated"] {
+        keys.iter().for_each(|key| _ = client.delete_object(bucket, key, json!({})).expect_version());
+        run_line(&cluster, &format!("bucket delete {bucket}")).expect_success();
+    }
+    run_line(&cluster, "bucket create recreated").expect_success();
+    ["key-0", "key-1", "newer"].into_iter().for_each(|key| _ = put_volume(&client, "recreated", key, 2));
+    let restore = format!("restore {} --as-of {as_of} --delete-newer", directory.path().display());
+    for index in 0..2 {
+        run_line(&cluster, &format!("{restore} --process-count 2 --process-index {index}")).expect_success();
+    }
+    let contents = read_contents(&cluster);
+    assert_eq!(contents.len(), 2 * keys.len());
+    assert!(contents.values().all(|entry| entry["locations"] == build_locations(1)), "{contents:?}");
+    assert_eq!(run_line(&cluster, &restore).expect_json()["restored_count"], 0);
+}

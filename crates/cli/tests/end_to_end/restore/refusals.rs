@@ -1,0 +1,81 @@
+//! Backups that must not be restored, and bad arguments.
+
+use std::fs;
+use std::path::PathBuf;
+
+use super::*;
+
+fn list_files(path: &Path) -> Vec<PathBuf> {
+    let Ok(entries) = fs::read_dir(path) else { return vec![path.to_owned()] };
+    entries.flat_map(|entry| list_files(&entry.unwrap().path())).collect()
+}
+
+#[test]
+fn refuse_a_damaged_incomplete_or_expired_backup_before_any_write() {
+    let (source, target, directory) =
+        (DevCluster::start(3), DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, location) = (source.connect_http(0), directory.path().join("backup"));
+    run_line(&source, "bucket create photos --stripe-count 4").expect_success();
+    (0..40).for_each(|number| _ = put_volume(&client, "photos", &format!("key-{number}"), number));
+    let (backup, restore) =
+        (format!("backup {}", location.display()), format!("restore {}", location.display()));
+    run_line(&source, &backup).expect_success();
+    put_volume(&client, "photos", "key-0", 100);
+    run_line(&source, &backup).expect_success();
+    client.delete_object("photos", "key-1", json!({})).expect_version();
+    let source_contents = read_contents(&source);
+
+    let files = list_files(&location);
+    assert_eq!(
+        files.len(),
+        3 + 4 + 2,
+        "expected the documents, a scan file for each stripe and two change files: {files:?}"
+    );
+    for path in files {
+        let (bytes, name) = (fs::read(&path).unwrap(), path.file_name().unwrap().to_str().unwrap());
+        let mut flipped = bytes.clone();
+        flipped[bytes.len() / 2] ^= 1;
+        for damaged in [Some(&flipped[..]), Some(&bytes[..bytes.len() - 1]), Some(&[]), None] {
+            damaged.map_or_else(|| fs::remove_file(&path), |damaged| fs::write(&path, damaged)).unwrap();
+            for (cluster, options) in [(&source, ""), (&target, " --process-count 64 --process-index 63")] {
+                let output = run_line(cluster, &format!("{restore}{options}"));
+                assert!(
+                    matches!(output.exit_code, Some(2 | 4)) && output.stderr.contains(name),
+                    "{name}: {output:?}"
+                );
+            }
+        }
+        fs::write(&path, bytes).unwrap();
+    }
+    for (options, exit_code, message) in [
+        ("--as-of 2020-01-01T00:00:00Z", 2, "expected a time from"),
+        ("--as-of 2200-01-01T00:00:00Z", 2, "expected a time from"),
+        ("--as-of yesterday", 2, "--as-of"),
+        ("--prefix a", 2, "--bucket"),
+        ("--bucket absent", 3, "no such bucket"),
+        ("--process-count 2 --process-index 2", 2, "--process-index is 2"),
+    ] {
+        [&source, &target].into_iter().for_each(|cluster| {
+            run_line(cluster, &format!("{restore} {options}")).expect_failure(exit_code, message)
+        });
+    }
+    run_line(&target, &format!("{restore} --delete-newer")).expect_failure(2, "require the backup's source");
+    run_line(&source, &format!("backup {}", directory.path().display()))
+        .expect_failure(2, "or an empty location");
+    run_line(&source, "backup ftp://host/path").expect_failure(2, "LOCATION is");
+    run_line(&source, &format!("{restore}/absent")).expect_failure(2, "LOCATION is");
+
+    let summary = run_line(&source, &format!("{backup}-expired --hold 5s")).expect_json();
+    wait_until(|| {
+        (jiff::Timestamp::now() > parse_time(&summary["restorable_until"]))
+            .then_some(())
+            .ok_or("it is restorable".to_owned())
+    });
+    [&source, &target].into_iter().for_each(|cluster| {
+        run_line(cluster, &format!("{restore}-expired")).expect_failure(4, "was restorable until")
+    });
+    assert_eq!(read_contents(&source), source_contents);
+    assert_eq!(run_line(&target, "bucket list").expect_json()["buckets"], json!([]));
+    run_line(&target, &format!("{restore}-expired --assume-bytes-exist")).expect_success();
+    assert_eq!(read_contents(&target), source_contents);
+}
