@@ -66,6 +66,8 @@ pub struct Report {
     pub generator: GeneratorReport,
     #[serde(skip_deserializing)]
     pub collector: Option<crate::run::CollectorReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lifecycle: Option<crate::run::LifecycleReport>,
     pub verification: VerificationReport,
     /// CPU time and disk counters cover the schedule only.
     #[serde(skip_deserializing)]

@@ -33,6 +33,7 @@ impl Run<'_> {
         initial_status: &ClusterStatus,
         report: &mut Report,
     ) -> Result<Vec<u64>> {
+        let expiring_bucket = self.find_expiring_bucket();
         let (workload, testbed) = (&self.plan.workload, self.cluster.testbed);
         testbed.map(|testbed| testbed.apply_limits()).transpose()?;
         let load_clients = self.load_workers.iter().flat_map(|worker| worker.state.clients.clone()).collect();
@@ -56,31 +57,35 @@ impl Run<'_> {
             probe_targets: &probe_targets,
             initial_status,
         };
-        let (summaries, probe_log, (usage, placement, resizes, collector)) = std::thread::scope(|scope| {
-            let load = scope.spawn(|| {
-                let phase = async |worker: &mut WorkerState| {
-                    // A kernel may pack threads that sleep often onto one core, which delays the schedule.
-                    if let Some(cores) = testbed.map(|testbed| testbed.get_generator_cores()) {
-                        zonemeta_testbed::set_thread_affinity(&[cores[worker.index % cores.len()]])?;
-                    }
-                    execute_schedule(worker, &context).await
-                };
-                run_parallel_phase(&mut self.load_workers, phase)
+        let (summaries, probe_log, (usage, placement, resizes, collector, last_due_time)) =
+            std::thread::scope(|scope| {
+                let load = scope.spawn(|| {
+                    let phase = async |worker: &mut WorkerState| {
+                        // A kernel may pack threads that sleep often onto one core, which delays the schedule.
+                        if let Some(cores) = testbed.map(|testbed| testbed.get_generator_cores()) {
+                            zonemeta_testbed::set_thread_affinity(&[cores[worker.index % cores.len()]])?;
+                        }
+                        execute_schedule(worker, &context).await
+                    };
+                    run_parallel_phase(&mut self.load_workers, phase)
+                });
+                let probes = scope.spawn(|| {
+                    self.probe_worker
+                        .run_phase(async |worker| send_probes(worker, &probe_targets, &context).await)
+                });
+                let observations = self.cluster.runtime.block_on(async {
+                    tokio::join!(
+                        monitor.observe_schedule(&context),
+                        observer.observe_shards(origin, workload.duration_s),
+                        execute_resizes(self.cluster, self.plan, origin),
+                        collect_garbage(&self.cluster.client, &context),
+                        async {
+                            Some(expiring_bucket.as_ref()?.apply_rule(&self.cluster.client, &context).await)
+                        }
+                    )
+                });
+                (join_thread(load), join_thread(probes), observations)
             });
-            let probes = scope.spawn(|| {
-                self.probe_worker
-                    .run_phase(async |worker| send_probes(worker, &probe_targets, &context).await)
-            });
-            let observations = self.cluster.runtime.block_on(async {
-                tokio::join!(
-                    monitor.observe_schedule(&context),
-                    observer.observe_shards(origin, workload.duration_s),
-                    execute_resizes(self.cluster, self.plan, origin),
-                    collect_garbage(&self.cluster.client, &context)
-                )
-            });
-            (join_thread(load), join_thread(probes), observations)
-        });
         let (mut summaries, probe_log) = (summaries?, probe_log?);
         if let Some(testbed) = testbed {
             report
@@ -103,6 +108,10 @@ impl Run<'_> {
             measurements.write_file(&self.plan.output_directory)?;
         }
         report_servers(report, usage);
+        if let Some((bucket, time)) = expiring_bucket.zip(last_due_time.transpose()?) {
+            report.lifecycle =
+                Some(self.cluster.runtime.block_on(bucket.check_records(&self.cluster.client, time))?);
+        }
         Ok(summaries.swap_remove(0).object_counts)
     }
 }

@@ -13,7 +13,7 @@ use zonemeta_testbed::{Action, Fault, Testbed};
 use zonemeta_transport::{NODE_SERVER_NAME, TlsContext};
 
 /// Without the prefix `zonemeta_`.
-const METRIC_NAMES: [&str; 10] = [
+const METRIC_NAMES: [&str; 12] = [
     "elections_total",
     "transfers_total",
     "ready",
@@ -24,6 +24,8 @@ const METRIC_NAMES: [&str; 10] = [
     "background_budget_bytes_per_second",
     "max_partition_runs",
     "compaction_debt_bytes",
+    "lifecycle_expiries_total",
+    "lifecycle_lag_seconds",
 ];
 const MAX_RESPONSE_BYTES: u64 = 16 << 20;
 /// Ends before the next progress line, also if a node is silent.

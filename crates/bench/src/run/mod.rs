@@ -3,6 +3,7 @@
 mod buckets;
 mod cluster;
 mod collector;
+mod lifecycle;
 mod measurement;
 mod metrics;
 mod monitor;
@@ -28,6 +29,7 @@ use zonemeta_transport::TlsFiles;
 
 use self::cluster::Cluster;
 pub use self::collector::CollectorReport;
+pub use self::lifecycle::LifecycleReport;
 pub use self::metrics::MetricSample;
 pub use self::placement::PlacementSample;
 pub use self::resizing::ResizeReport;

@@ -26,6 +26,7 @@ impl Run<'_> {
         self.prepare_buckets(status)?;
         self.preload_objects()?;
         disk_directory.map_or(Ok(()), |directory| self.save_stored_objects(directory))?;
+        self.preload_expiring_bucket()?;
         self.warm_clients(status)
     }
 

@@ -33,6 +33,15 @@ pub struct Workload {
     pub resizes: Vec<Resize>,
     pub cluster: Option<ClusterSettings>,
     pub collector: Option<Collector>,
+    pub lifecycle: Option<Lifecycle>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Lifecycle {
+    pub objects_per_node: f64,
+    /// The records that become due each second.
+    pub due_per_node: f64,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

@@ -59,6 +59,10 @@ impl Workload {
             validate_bounds("collector.interval_s", collector.interval_s, 0.1, MAX_DURATION_S)?;
             validate_bounds("collector.min_age_s", collector.min_age_s, 0.0, MAX_DURATION_S)?;
         }
+        if let Some(lifecycle) = self.lifecycle {
+            validate_bounds("lifecycle.objects_per_node", lifecycle.objects_per_node, 1.0, 1e9)?;
+            validate_bounds("lifecycle.due_per_node", lifecycle.due_per_node, 0.001, 1e9)?;
+        }
         self.validate_resizes()?;
         if self.faults.is_empty() {
             // The testbed's limit on the node count does not apply to an existing cluster.
