@@ -19,9 +19,11 @@ mod page;
 mod parallel;
 mod partition;
 mod report;
+mod usage;
 
 pub use check::*;
 pub use event::*;
 pub use history_file::*;
 pub use object_model::*;
 pub use report::*;
+pub use usage::*;

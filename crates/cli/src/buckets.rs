@@ -85,6 +85,14 @@ pub enum BucketCommand {
         #[arg(long, value_name = "BYTES", group = "settings", value_parser = parse_limit)]
         max_bytes: Option<Limit>,
     },
+    /// Print the number and the size of the objects, versions and parts of a bucket
+    Usage {
+        /// The bucket name
+        bucket: String,
+        /// Count only the keys with this prefix, which needs a scan of them
+        #[arg(long, default_value = "", hide_default_value = true)]
+        prefix: String,
+    },
     /// List all buckets, or one page of them
     List {
         /// The size of the page, from 1 to 1000
@@ -124,6 +132,23 @@ pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Re
             };
             session.client.create_bucket_with_options(&bucket, stripe_count, options).await?;
             session.print_result(Output::Done, &format!("created bucket {bucket}"))
+        }
+        BucketCommand::Usage { bucket, prefix } => {
+            let usage = session.client.get_usage(&bucket, &prefix).await?;
+            let rows = [
+                ["objects".to_owned(), usage.object_count.to_string(), usage.object_bytes.to_string()],
+                [
+                    "noncurrent versions".to_owned(),
+                    usage.noncurrent_count.to_string(),
+                    usage.noncurrent_bytes.to_string(),
+                ],
+                ["delete markers".to_owned(), usage.delete_marker_count.to_string(), "-".to_owned()],
+                ["open uploads".to_owned(), "-".to_owned(), usage.upload_bytes.to_string()],
+            ];
+            session.print_result(
+                Output::Usage(usage),
+                &format_table_with_header(["KIND", "COUNT", "BYTES"], rows),
+            )
         }
         BucketCommand::Delete { bucket } => {
             session.client.delete_bucket(&bucket).await?;

@@ -46,6 +46,7 @@ pub enum SuccessBody {
     Placement(Box<PlacementStatus>),
     Reply(Box<Reply>),
     Bucket(BucketSummary),
+    Usage(zonemeta_protocol::Usage),
     Revised(Revised),
     Imported(Imported),
     UploadWritten(UploadWritten),
@@ -152,6 +153,7 @@ impl SuccessBody {
             }
             Output::Page(page) => SuccessBody::Page(page),
             Output::Bucket(bucket) => SuccessBody::Bucket(bucket),
+            Output::Usage(usage) => SuccessBody::Usage(usage),
             Output::Revised(relocated) => SuccessBody::Revised(relocated),
             Output::Imported(imported) => SuccessBody::Imported(imported),
             Output::UploadWritten(written) => SuccessBody::UploadWritten(written),

@@ -16,10 +16,12 @@ use crate::change_feed::LogState;
 use crate::lifecycle::ProgressTable;
 use crate::machine::ObjectMachine;
 use crate::pipeline::{Sequence, Sequenced};
+use crate::quotas::QuotaTable;
 use crate::reconciliation::ReconciledState;
 use crate::retention_policy::StoredPolicy;
 use crate::rows::{BUCKET_FAMILY, encode_position_key, visit_rows};
 use crate::tombstone_retention::{self, RetentionTable};
+use crate::usage::UsageTable;
 
 #[derive(Default)]
 struct StoredBucket {
@@ -42,6 +44,8 @@ pub(crate) struct BucketTable {
     pub lifecycle_progress: ProgressTable,
     pub retention: RetentionTable,
     pub log_state: LogState,
+    pub usage: UsageTable,
+    pub quotas: QuotaTable,
     pub reconciled: Sequenced<ReconciledState>,
     /// Whether the shard has provisional fences, or settings that a recovered controller may lack.
     pub may_differ_from_catalog: bool,
@@ -52,6 +56,9 @@ impl BucketTable {
         let [start, end] = [&range.start, &range.end].map(|bound| encode_position_key(BUCKET_FAMILY, bound));
         let mut table = BucketTable::default();
         visit_rows(reader, &start, &end, |key, value| {
+            if table.usage.load_row(range, key, value)? || table.quotas.load_row(range, key, value)? {
+                return Ok(true);
+            }
             if ReconciledState::is_own_row(key) {
                 // A row at another position is that of a failed or lost split.
                 if *key == *ReconciledState::encode_row_key(&range.start) {
@@ -152,7 +159,11 @@ impl ObjectMachine {
     pub(crate) fn merge_descriptor(&mut self, layout: BucketLayout, descriptor: &BucketDescriptor) {
         self.buckets.stored.entry(layout.bucket_id).or_default().slots =
             layout.iter_slots_in(&self.range).collect();
-        self.merge_into_stored_descriptor(layout.bucket_id, descriptor);
+        let stripe_count = descriptor.settings.quota.map_or(0, |_| layout.stripe_count);
+        self.merge_into_stored_descriptor(
+            layout.bucket_id,
+            &BucketDescriptor { stripe_count, ..descriptor.clone() },
+        );
     }
 
     /// Like [`ObjectMachine::merge_descriptor`], for a bucket that the table has already.
@@ -169,6 +180,7 @@ impl ObjectMachine {
         } else {
             merged.merge_descriptor(descriptor);
         }
+        merged.stripe_count = previous.stripe_count.max(descriptor.stripe_count);
         if merged == previous {
             return;
         }
@@ -190,7 +202,11 @@ impl ObjectMachine {
         }
         self.buckets.may_differ_from_catalog |=
             merged.settings != bucket.descriptor.settings && descriptor.settings.get_era() < catalog_era;
+        let stripe_count = merged.stripe_count;
         (bucket.descriptor, bucket.sequence) = (merged, sequence);
+        if stripe_count > 0 {
+            self.handle_quota_change(BucketLayout::new(bucket_id, stripe_count));
+        }
         self.seal_full_proposal();
     }
 

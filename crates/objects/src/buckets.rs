@@ -106,6 +106,13 @@ impl ObjectMachine {
                 let result = self.find_read_rejection(layout.bucket_id).map_or(Ok(reply), Err);
                 context.effects.responses.push((reply_id, result));
             }
+            BucketCommand::GetUsage { min_count_era } => {
+                self.report_usage(context, reply_id, layout, min_count_era)
+            }
+            BucketCommand::StartQuotaCheck => self.coordinate_quota_check(context, reply_id, layout),
+            BucketCommand::StoreQuotaVerdict(verdict) => {
+                self.store_quota_verdict(context, reply_id, layout.bucket_id, *verdict)
+            }
             BucketCommand::ProbeEmptiness => self.probe_bucket(context, reply_id, layout),
             BucketCommand::ExtendRetention => {
                 self.advance_clock(context);

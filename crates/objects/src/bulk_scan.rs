@@ -1,12 +1,13 @@
 //! Checks and starts the scans of bulk jobs.
 
 use zonemeta_protocol::limits::MAX_SCAN_CONTENT_BYTES;
-use zonemeta_protocol::{BulkPage, BulkScan, BulkScanKind, Feature, Rejection, Reply, Timestamp};
+use zonemeta_protocol::{BulkPage, BulkScan, BulkScanKind, Feature, Rejection, Reply, Timestamp, UsagePage};
 use zonemeta_replication::{MachineContext, ReplyId};
 
 use crate::garbage::{GarbageForm, GarbageRequest};
 use crate::machine::{ObjectMachine, start_snapshot_read};
 use crate::object_scan::read_object_page;
+use crate::usage::{StripeSums, sum_rows};
 use crate::validation::get_bucket_id;
 
 /// The hint is the time of a commit.
@@ -34,6 +35,15 @@ impl ObjectMachine {
                 });
                 start_snapshot_read(context, reply_id, job);
             }
+            BulkScanKind::Usage => {
+                range.end = range.end.min(self.range.end.clone());
+                let job = self.memory.build_reply_job(reply_id, move |reader| {
+                    let StripeSums { stripes, reached } = sum_rows(reader, &range)?;
+                    let counters = stripes.into_iter().map(|(_, counters)| counters).sum();
+                    Ok(Reply::UsagePage(Box::new(UsagePage { counters, reached })))
+                });
+                start_snapshot_read(context, reply_id, job);
+            }
             BulkScanKind::Garbage { min_age_ms } => {
                 let form = GarbageForm::Bulk(is_single_bucket.then(|| get_bucket_id(&range.start)));
                 let request = GarbageRequest {
@@ -50,17 +60,21 @@ impl ObjectMachine {
 
     fn check_bulk_scan(&mut self, context: &MachineContext<'_>, scan: &BulkScan) -> Result<(), Rejection> {
         Feature::BulkScans
-            .check_enabled(context.cluster_version, "partition")
+            .check_enabled(
+                context.cluster_version,
+                if scan.kind == BulkScanKind::Usage { "get_usage" } else { "partition" },
+            )
             .map_err(|error| Rejection::InvalidArgument(error.message))?;
         match &scan.kind {
             BulkScanKind::Garbage { .. } if self.needs_policy(context) => Err(Rejection::RECONCILING),
             BulkScanKind::Garbage { .. } => Ok(()),
-            BulkScanKind::Objects(_)
+            BulkScanKind::Objects(_) | BulkScanKind::Usage
                 if scan.is_single_bucket
                     && let Some(rejection) = self.find_read_rejection(get_bucket_id(&scan.range.start)) =>
             {
                 Err(rejection)
             }
+            BulkScanKind::Usage => Ok(()),
             BulkScanKind::Objects(filter) => {
                 filter.sealed_at.map_or(Ok(()), |time| self.check_expiry(context, time))
             }

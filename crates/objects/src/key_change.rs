@@ -80,6 +80,7 @@ impl ObjectMachine {
     ) -> StorageResult<Vec<Location>> {
         self.schedule_change(evaluation, change);
         self.record_change(evaluation, change)?;
+        self.count_change(evaluation, change)?;
         let position = evaluation.position;
         match change {
             KeyChange::Put { before, after } => {

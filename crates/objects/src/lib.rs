@@ -12,6 +12,7 @@
 //! | `key_change` | The row changes of every change of a key's versions and parts |
 //! | `change_feed`, `commit_clock` | The log of those changes, and the replicated clock that orders it |
 //! | `lifecycle` | Expiry by the rules of a bucket |
+//! | `usage`, `quotas` | The counters of those changes, and the limits on them |
 //! | `version_counter` | The next version, and the recovery epoch that bounds it |
 //! | `garbage`, `garbage_scan`, `garbage_ages`, `extents` | Listing and acknowledgement of released locations |
 //! | `retention_policy` | Garbage holds, and the retention periods of the cluster |
@@ -51,6 +52,7 @@ mod memory;
 mod object_scan;
 mod outcome_filter;
 mod pipeline;
+mod quotas;
 mod reconciliation;
 mod record_row;
 mod records;
@@ -66,6 +68,7 @@ mod tombstone_retention;
 mod tombstones;
 mod upload_reads;
 mod uploads;
+mod usage;
 mod validation;
 mod version_counter;
 mod version_reads;

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{
-    BucketCommand, KeyQuery, Mutation, Position, PositionRange, RecoveryEpoch, Rejection, Reply, ScanKind,
-    ScanRequest, ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, WriteRequest,
+    BucketCommand, Feature, KeyQuery, Mutation, Position, PositionRange, RecoveryEpoch, Rejection, Reply,
+    ScanKind, ScanRequest, ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, WriteRequest,
 };
 use zonemeta_replication::{
     MachineContext, MachineEffects, Proposal, ReadOutput, ReplyId, RequestRead, RequestReadFunction,
@@ -37,6 +37,7 @@ use crate::retention_policy::StoredPolicy;
 use crate::rows::{self, RECORD_FAMILY, StoredOutcome};
 use crate::shard_time::ShardClock;
 use crate::sweep::{Sweep, SweepStep};
+use crate::usage::StripeSums;
 use crate::validation::{get_bucket_id, validate_request};
 
 /// An idle shard replicates its time at this interval. A leader change loses the unreplicated part.
@@ -54,8 +55,9 @@ pub struct ObjectSettings {
     pub lifecycle_pacer: LifecyclePacer,
 }
 
+#[allow(clippy::large_enum_variant, reason = "the result is boxed, and `Lookup` is the most frequent")]
 pub(crate) enum ReadResult {
-    Buckets(BucketTable, StoredPolicy),
+    Buckets(Box<BucketTable>, StoredPolicy),
     Reply(ReplyId, Reserved<Reply>),
     /// The range of the watch has no record below the position.
     ObjectScan(ReplyId, Reserved<Reply>, WatchId, Position),
@@ -64,6 +66,7 @@ pub(crate) enum ReadResult {
     Sweep(SweepStep),
     Lifecycle(StepResult),
     Garbage(GarbageScan),
+    CountPage(Option<StripeSums>),
 }
 
 /// A value with its share of [`RequestMemory`], or the rejection of its request.
@@ -233,6 +236,7 @@ impl ObjectMachine {
 
     fn seal_proposal(&mut self) {
         self.finish_log_row();
+        self.write_counter_rows();
         self.pipeline.seal_proposal(&MachineState {
             version_counter: self.version_counter,
             extension: StateExtension {
@@ -256,7 +260,7 @@ impl ObjectMachine {
             let range = self.range.clone();
             start_read(context, move |reader| {
                 let policy = StoredPolicy::load_row(reader, &range.start)?;
-                Ok(ReadResult::Buckets(BucketTable::load_rows(reader, &range)?, policy))
+                Ok(ReadResult::Buckets(Box::new(BucketTable::load_rows(reader, &range)?), policy))
             });
         }
         matches!(self.load_state, LoadState::Loaded)
@@ -272,6 +276,8 @@ impl ObjectMachine {
         for (_, descriptor) in self.buckets.iter_descriptors(zonemeta_protocol::BucketId(0)) {
             self.lifecycle.handle_settings(&descriptor.settings);
         }
+        self.advance_count(context);
+        self.request_quota_checks(context, false);
         if let LoadState::Loading(requests) = std::mem::replace(&mut self.load_state, LoadState::Loaded) {
             for (reply_id, request) in requests {
                 self.dispatch_request(context, reply_id, request)?;
@@ -431,7 +437,7 @@ impl StateMachine for ObjectMachine {
         match *output.downcast().expect("every read job returns a ReadResult") {
             ReadResult::Buckets(buckets, policy) => {
                 self.adopt_policy(context, Sequenced::from_applied(policy));
-                self.handle_buckets(context, buckets)?
+                self.handle_buckets(context, *buckets)?
             }
             ReadResult::Reply(reply_id, reply) => {
                 context.effects.responses.push((reply_id, reply.map(|(reply, _)| reply)))
@@ -445,6 +451,7 @@ impl StateMachine for ObjectMachine {
             ReadResult::Lifecycle(result) => self.handle_lifecycle_step(context, result)?,
             ReadResult::Sweep(step) => self.handle_sweep_step(context, step),
             ReadResult::Garbage(scan) => self.handle_garbage_scan(context, scan),
+            ReadResult::CountPage(sums) => self.handle_count_page(context, sums),
         }
         Ok(())
     }
@@ -479,6 +486,7 @@ impl StateMachine for ObjectMachine {
 
     fn take_proposal(&mut self, context: &mut MachineContext<'_>) -> Option<Proposal> {
         self.migrate_state(context);
+        self.send_urgent_quota_requests(context);
         if self.pipeline.has_open_proposal() {
             self.seal_proposal();
         }
@@ -513,6 +521,7 @@ impl StateMachine for ObjectMachine {
             self.link_child_log(start);
             self.copy_lifecycle_progress(start);
             self.write_retention_row(start);
+            self.prepare_child_usage(start);
         }
         is_loaded
     }
@@ -530,6 +539,10 @@ impl StateMachine for ObjectMachine {
         self.trim_log(context);
         self.tick_lifecycle(context);
         self.directories.handle_tick();
+        if Feature::Usage.is_enabled(context.cluster_version) && self.start_loading(context) {
+            self.advance_count(context);
+            self.tick_quotas(context);
+        }
         if (self.needs_reconciliation(context) || self.buckets.may_differ_from_catalog)
             && self.start_loading(context)
         {

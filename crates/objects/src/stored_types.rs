@@ -5,6 +5,7 @@ use zonemeta_protocol::{WriteFailure, WriteOutcome, declare_stored_types};
 use crate::change_feed::LogState;
 use crate::lifecycle::Progress;
 use crate::machine_state::{MachineState, StateExtension};
+use crate::quotas::StripeShare;
 use crate::reconciliation::ReconciledState;
 use crate::record_row::{StoredDigest, Trailer};
 use crate::relocated_bytes::RelocatedBytes;
@@ -13,11 +14,13 @@ use crate::rows::{Garbage, StoredOutcome, UploadRow};
 use crate::shard_time::WallTracking;
 use crate::tombstone_retention::{CollectedBounds, StripeUsage};
 use crate::tombstones::ImportTombstone;
+use crate::usage::CountProgress;
 
 declare_stored_types!(
     "rows",
     [
         CollectedBounds,
+        CountProgress,
         Garbage,
         LogState,
         MachineState,
@@ -28,6 +31,7 @@ declare_stored_types!(
         StoredDigest,
         StoredOutcome,
         StoredPolicy,
+        StripeShare,
         ImportTombstone,
         StripeUsage,
         Trailer,

@@ -130,6 +130,9 @@ fn validate_bulk_scan(scan: &BulkScan) -> Result<(), Error> {
     }
     let (_, _, start_key) = split_position("range.start", &scan.range.start)?;
     validate_range("range.start key length in bytes", start_key.len(), 0, MAX_BOUND_BYTES)?;
+    if scan.kind == BulkScanKind::Usage && !scan.range.start.is_valid_boundary() {
+        return Err(Error::invalid_argument("range.start is invalid; expected a boundary"));
+    }
     if !scan.range.end.is_valid_boundary() || scan.range.start >= scan.range.end {
         return Err(Error::invalid_argument("range.end is invalid; expected a boundary above range.start"));
     }

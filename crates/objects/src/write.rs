@@ -90,6 +90,12 @@ impl ObjectMachine {
         if let Some(rejection) = self.find_rejection(context, request) {
             return Ok(rejection);
         }
+        if let Some(write) = request.get_write()
+            && let Some(rejection) =
+                self.find_quota_rejection(context, position, write, rows, record.as_ref())?
+        {
+            return Ok(Sequenced { value: Err(rejection), sequence: rows.record.sequence });
+        }
         if is_early_lookup {
             return Ok(Sequenced::from_applied(Err(MedianClock::FUTURE_ID_REJECTION)));
         }

@@ -105,7 +105,7 @@ fn override_settings_of_writes_that_wait_for_a_read_during_the_update() {
 
 #[test]
 fn store_no_settings_below_cluster_version_7() {
-    let mut shard = Shard::new();
+    let mut shard = Shard::with_range(Shard::new().descriptor.range, 0);
     shard.cluster_version = Feature::BucketSettings.get_min_version() - 1;
     assert!(matches!(shard.execute_request(build_update(LAYOUT)), Err(Rejection::Overloaded { .. })));
     assert_eq!(shard.commit_count, 0);

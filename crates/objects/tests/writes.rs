@@ -154,13 +154,13 @@ fn rule_13_releases_only_the_bytes_that_are_not_retained() {
 }
 
 #[test]
-fn create_writes_one_row_and_overwrite_two() {
+fn create_writes_a_record_and_a_counter_row_and_overwrite_a_record_and_a_garbage_row() {
     let mut shard = Shard::new();
-    for (volume_id, expected_row_count) in [(1, 1), (2, 2)] {
+    for volume_id in [1, 2] {
         let uuid = shard.generate_uuid();
         shard.submit_request(build_put("key", uuid, &[build_location(volume_id)]));
         shard.take_proposals();
-        assert_eq!(shard.proposals[0].batch.iter_changes().count(), expected_row_count);
+        assert_eq!(shard.proposals[0].batch.iter_changes().count(), 2);
         shard.commit_proposals();
     }
     assert_eq!([OUTCOME_FAMILY, GARBAGE_FAMILY].map(|family| shard.list_rows(family).len()), [0, 1]);

@@ -1,7 +1,9 @@
 //! The authorization table: the access that each request needs, which also tells whether it is a read. Operations and
 //! mutations have theirs in their own tables.
 
-use crate::{ControlRequest, EpochRequest, Operation, PlacementRequest, RequestBody, ShardRequest};
+use crate::{
+    BucketCommand, ControlRequest, EpochRequest, Operation, PlacementRequest, RequestBody, ShardRequest,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -73,12 +75,12 @@ impl ShardRequest {
             ShardRequest::BulkScan(_) => Access::Read,
             ShardRequest::ReadChangeLog(_) => Access::Read,
             ShardRequest::GetOutcome { .. } | ShardRequest::AcknowledgeGarbage { .. } => Access::Write,
-            ShardRequest::Bucket(request) if request.command == crate::BucketCommand::GetSettings => {
-                Access::Read
-            }
-            ShardRequest::Bucket(_)
-            | ShardRequest::SetBucketState { .. }
-            | ShardRequest::StartVerification => Access::Administer,
+            ShardRequest::Bucket(request) => match request.command {
+                BucketCommand::GetSettings | BucketCommand::GetUsage { .. } => Access::Read,
+                BucketCommand::StartQuotaCheck | BucketCommand::StoreQuotaVerdict(_) => Access::Coordinate,
+                _ => Access::Administer,
+            },
+            ShardRequest::SetBucketState { .. } | ShardRequest::StartVerification => Access::Administer,
             // The controller allocates the IDs of children, and expects to be the only source of changes.
             ShardRequest::Reconfigure(_)
             | ShardRequest::SetRetention(_)

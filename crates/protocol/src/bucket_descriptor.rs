@@ -54,6 +54,8 @@ pub struct BucketDescriptor {
     pub settings: BucketSettings,
     /// Each shard sets its own when it turns the change feed on.
     pub feed_start: crate::FeedStart,
+    /// Of the bucket's layout. Each shard sets it with the first quota, and it is 0 until then.
+    pub stripe_count: u16,
 }
 
 impl BucketDescriptor {
@@ -67,6 +69,7 @@ impl BucketDescriptor {
         }
         self.settings.merge_settings(&other.settings);
         self.feed_start = self.feed_start.max(other.feed_start);
+        self.stripe_count = self.stripe_count.max(other.stripe_count);
     }
 }
 
@@ -101,6 +104,12 @@ pub enum BucketCommand {
     ProbeEmptiness,
     /// Returns `BucketState`. Extends the retention of the bucket's import tombstones, as an import does.
     ExtendRetention,
+    /// Returns `ShardUsage`. A shard whose `count_era` is lower counts its rows again. Rejected like a get.
+    GetUsage { min_count_era: u64 },
+    /// Returns `Done`. The shard's node checks the quota, unless it has just done so.
+    StartQuotaCheck,
+    /// Returns `ShardUsage` once the verdict is applied, or `Done` without a quota.
+    StoreQuotaVerdict(Box<crate::QuotaVerdict>),
 }
 
 #[cfg(test)]

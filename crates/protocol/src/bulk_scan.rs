@@ -24,6 +24,8 @@ pub enum BulkScanKind {
     Objects(ObjectFilter),
     /// The garbage that may be collected. `min_age_ms` defaults to the grace period.
     Garbage { min_age_ms: Option<u64> },
+    /// Returns `UsagePage`, and ignores `max_rows`. `range.start` must be a boundary.
+    Usage,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -231,6 +231,12 @@ impl<'a> PackedRecord<'a> {
         self.content.is_none()
     }
 
+    /// Returns `None` for a delete marker.
+    #[inline]
+    pub fn decode_size(&self) -> Result<Option<u64>, DecodeError> {
+        self.content.map(|(_, mut input)| input.take_field()).transpose()
+    }
+
     pub fn decode_size_and_checksum(&self) -> Result<(u64, HexBytes), DecodeError> {
         let Some((shape, mut input)) = self.content else { return Ok(Default::default()) };
         input.take_size_and_checksum(shape)

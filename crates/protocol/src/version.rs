@@ -39,6 +39,8 @@ pub enum Feature {
     /// `update_bucket`, and the descriptors in a reconciliation.
     BucketSettings,
     BulkScans,
+    /// The usage counters of shards, and quotas.
+    Usage,
     /// Also the commit clock in a shard's machine state.
     ChangeFeed,
     RecoveryEpochs,

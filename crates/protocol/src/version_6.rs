@@ -5,8 +5,8 @@
 use serde::{Serialize, Serializer};
 
 use crate::{
-    Condition, ControlRequest, KeyQuery, Mutation, Operation, Output, PlacementRequest, Rejection, Reply,
-    RequestBody, ScanKind, ShardRequest, codec,
+    Condition, ControlRequest, Error, ErrorCode, KeyQuery, Mutation, Operation, Output, PlacementRequest,
+    Rejection, Reply, RequestBody, ScanKind, ShardRequest, codec,
 };
 
 /// A message that is tagged unless it is on the hot path.
@@ -24,6 +24,26 @@ pub fn tag_unless_hot<T: HotPath + Serialize, S: Serializer>(
         codec::request_tagging();
     }
     value.serialize(serializer)
+}
+
+/// Like [`tag_unless_hot`]. Only the tagged form has the error of a quota, which wire version 6 cannot decode.
+#[inline]
+pub(crate) fn serialize_result<S: Serializer>(
+    result: &Result<Reply, Rejection>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let describe_quota = |message| format!("{}: {message}", ErrorCode::QuotaExceeded.as_str());
+    let replacement: Result<Reply, Rejection> = match result {
+        Err(Rejection::QuotaExceeded(message)) => Err(Rejection::InvalidArgument(describe_quota(message))),
+        Ok(Reply::Executed(executed))
+            if let Err(Error { code: ErrorCode::QuotaExceeded, message, .. }) = &**executed =>
+        {
+            Ok(Reply::Executed(Box::new(Err(Error::invalid_argument(describe_quota(message))))))
+        }
+        _ => return tag_unless_hot(result, serializer),
+    };
+    codec::request_tagging();
+    if codec::has_names(serializer.is_human_readable()) { result } else { &replacement }.serialize(serializer)
 }
 
 impl HotPath for ShardRequest {
@@ -161,5 +181,29 @@ pub(crate) fn has_operation(operation: &Operation) -> bool {
         CreateBucket { .. } | GetBucket { .. } | DeleteBucket { .. } | ListBuckets => true,
         PurgeBucket { .. } | ResumeBucketDeletion { .. } | LocateKey { .. } | SplitShard { .. } => true,
         operation => matches!(operation, GetStatus | VerifyShard { .. } | Ping),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Response;
+    use crate::codec::{Positional, decode, decode_message, encode_message};
+
+    #[test]
+    fn report_an_exceeded_quota_as_an_invalid_argument_to_version_6() {
+        let build_results = |rejection, error| [Err(rejection), Ok(Reply::Executed(Box::new(Err(error))))];
+        let results = build_results(
+            Rejection::QuotaExceeded("full".into()),
+            Error::new(ErrorCode::QuotaExceeded, "full"),
+        );
+        let message = "quota_exceeded: full";
+        let expected =
+            build_results(Rejection::InvalidArgument(message.into()), Error::invalid_argument(message));
+        for (result, expected) in results.into_iter().zip(expected) {
+            let response = Response::new(1, result);
+            assert_eq!(decode(&encode_message(&Positional(&response))), Ok(Response::new(1, expected)));
+            assert_eq!(decode_message(&encode_message(&response)), Ok(response));
+        }
     }
 }

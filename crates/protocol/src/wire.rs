@@ -120,7 +120,7 @@ impl RequestBody {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Response {
     pub id: u64,
-    #[serde(serialize_with = "crate::tag_unless_hot")]
+    #[serde(serialize_with = "crate::version_6::serialize_result")]
     pub result: Result<Reply, Rejection>,
     /// The longest that a busy node lets a request or a response wait for others to share its packet. See
     /// [`crate::WritePacer`].
@@ -208,6 +208,8 @@ pub enum Reply {
     DeleteMarker(Box<crate::ObjectVersion>),
     ChangeLog(Box<crate::ChangeLogReply>),
     BulkPage(Box<crate::BulkPage>),
+    ShardUsage(Box<crate::ShardUsage>),
+    UsagePage(Box<crate::UsagePage>),
 }
 
 /// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not
@@ -234,4 +236,6 @@ pub enum Rejection {
     InsufficientStorage,
     InvalidArgument(String),
     PermissionDenied(String),
+    /// A [`Response`] for wire version 6 has `InvalidArgument` instead.
+    QuotaExceeded(String),
 }

@@ -8,7 +8,7 @@ use zonemeta_protocol::{Condition, ErrorCode, ListObjects, Operation, Output, Sh
 
 use crate::faults::{FaultEvent, MAX_CLOCK_ERROR_MS};
 use crate::time::{MILLISECOND, Nanos, ORIGIN_WALL_MS, SECOND};
-use crate::workload::{KEYS, STABLE_BUCKET, TRANSIENT_BUCKET};
+use crate::workload::{KEYS, QuotaWorkload, STABLE_BUCKET, TRANSIENT_BUCKET};
 use crate::world::{CheckResult, Event, World};
 
 /// From the end of the faults until every shard has a serving leader and three voters.
@@ -23,6 +23,7 @@ const MAX_FINAL_LOOKUP_COUNT: usize = 32;
 impl World {
     pub fn run_phases(&mut self) -> CheckResult {
         tracing::info!("{:?}", self.scenario);
+        self.workload.quota = QuotaWorkload::generate(&mut self.random);
         self.schedule_first_events();
         self.run_until(self.faults_end_time, |_| false)?;
         let result = self
@@ -30,7 +31,8 @@ impl World {
             .and_then(|()| self.wait_for_recovery())
             .and_then(|()| self.check_orphaned_rows())
             .and_then(|()| self.run_final_operations())
-            .and_then(|()| self.check_model_buckets());
+            .and_then(|()| self.check_model_buckets())
+            .and_then(|()| self.check_usage_and_quota());
         // A wrong answer is reported in preference to the unavailability that may follow from it. The
         // checker needs the result of every write.
         if self.workload.outstanding_count == 0 {

@@ -1,6 +1,7 @@
 //! Open-loop application traffic on few keys, and its history.
 
 mod object_model;
+mod usage;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use zonemeta_protocol::{
 };
 
 pub use self::object_model::ModelWorkload;
+pub use self::usage::QuotaWorkload;
 use crate::clients::Caller;
 use crate::time::{MILLISECOND, Nanos, ORIGIN_WALL_MS};
 use crate::world::{Event, World};
@@ -46,6 +48,7 @@ pub struct Workload {
     pub results: Option<Vec<(Operation, Result<Output, Error>)>>,
     /// The request IDs of writes whose outcome is unknown.
     pub unresolved_ids: Vec<RequestId>,
+    pub quota: QuotaWorkload,
     /// Writes with known request IDs: finished, in progress or not yet submitted.
     writes: Vec<Operation>,
     versions: Vec<(RequestId, u64)>,
@@ -82,6 +85,12 @@ impl World {
                 self.submit_application_operation(operation, options);
             }
         }
+        if self.workload.outstanding_count < MAX_OUTSTANDING_COUNT
+            && let Some(operation) = self.workload.quota.generate_operation(&mut self.random)
+        {
+            let options = self.generate_options();
+            self.submit_application_operation(operation, options);
+        }
         if let Some(operation) = self.model.continue_pass(&mut self.random) {
             let options = self.generate_options();
             self.submit_application_operation(operation, options);
@@ -115,7 +124,9 @@ impl World {
             results.push((operation.clone(), result.clone()));
         }
         let call = self.model.record_call(RecordedCall { operation, result, invoked_at, completed_at });
-        if let Some(RecordedCall { operation, result, .. }) = call {
+        if let Some(RecordedCall { operation, result, .. }) =
+            call.and_then(|call| workload.quota.record_call(call))
+        {
             workload.history.extend(HistoryEvent::from_operation(
                 &operation,
                 &result,

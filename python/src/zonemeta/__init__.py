@@ -8,6 +8,7 @@ from zonemeta.errors import (
     NoSuchKey,
     OutcomeUnknown,
     PreconditionFailed,
+    QuotaExceeded,
     RetryLater,
 )
 from zonemeta.types import (
@@ -41,6 +42,7 @@ __all__ = [
     "PreconditionFailed",
     "Put",
     "Quota",
+    "QuotaExceeded",
     "Record",
     "Relocate",
     "RetryLater",

@@ -133,6 +133,10 @@ class Client:
         body.update({"lifecycle_rules": lifecycle_rules, "quota": quota})
         return self._execute_request("update_bucket", Request(body, is_write=True), types.Bucket)
 
+    def get_usage(self, bucket: str, *, prefix: str | None = None) -> types.Usage:
+        """Exact once writes are quiet. With `prefix`, the nodes scan its keys."""
+        return self._execute_read("get_usage", types.Usage, bucket=bucket, prefix=prefix)
+
     def delete_bucket(self, bucket: str) -> None:
         self._execute_request("delete_bucket", Request({"bucket": bucket}, is_write=True), dict)
 

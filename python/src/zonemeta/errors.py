@@ -30,6 +30,10 @@ class PreconditionFailed(Error):
     """`if_absent`, `if_version` or `if_revision` did not hold."""
 
 
+class QuotaExceeded(Error):
+    """The write would add to the usage of a bucket that has reached its quota."""
+
+
 class CursorExpired(Error):
     """The change feed has a gap after the cursor or the start time."""
 
@@ -46,6 +50,7 @@ _CLASSES = {
     "no_such_key": NoSuchKey,
     "no_such_bucket": NoSuchBucket,
     "precondition_failed": PreconditionFailed,
+    "quota_exceeded": QuotaExceeded,
     "cursor_expired": CursorExpired,
     "retry_later": RetryLater,
     "outcome_unknown": OutcomeUnknown,

@@ -95,6 +95,15 @@ class Bucket(Struct):
     quota: Quota | None = None
 
 
+class Usage(Struct):
+    object_count: int
+    object_bytes: int
+    noncurrent_count: int
+    noncurrent_bytes: int
+    delete_marker_count: int
+    upload_bytes: int
+
+
 class Written(Struct):
     version: int
     request_id: str

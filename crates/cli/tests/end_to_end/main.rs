@@ -35,3 +35,4 @@ mod restore;
 mod salvage;
 mod tls;
 mod unreadable_disks;
+mod usage;

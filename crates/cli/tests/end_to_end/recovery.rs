@@ -24,7 +24,7 @@ fn run_recover(cluster: &DevCluster, arguments: &[&str]) -> CommandOutput {
     cluster.run_cli(&[&["admin", "recover", "--max-version-floor=0", "--timeout", "30s"], arguments].concat())
 }
 
-fn wipe_two_zones(cluster: &mut DevCluster) {
+pub fn wipe_two_zones(cluster: &mut DevCluster) {
     [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
     for index in [1, 2] {
         fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
@@ -138,7 +138,7 @@ fn create_fenced_bucket(cluster: &DevCluster, is_recorded: bool) -> String {
     name
 }
 
-fn recover_every_shard(cluster: &DevCluster) {
+pub fn recover_every_shard(cluster: &DevCluster) {
     recover_with_arguments(cluster, &[]);
 }
 

@@ -2,7 +2,7 @@
 
 use zonemeta_protocol::limits::{MAX_VERSION_FLOOR, validate_range};
 use zonemeta_protocol::{
-    BucketOptions, BucketPage, BucketSummary, BucketUpdate, Error, ListBucketPage, Operation, Output,
+    BucketOptions, BucketPage, BucketSummary, BucketUpdate, Error, ListBucketPage, Operation, Output, Usage,
 };
 
 use crate::client::{Client, execute_typed};
@@ -30,6 +30,12 @@ impl Client {
     /// Returns once no write can follow the previous settings. After `outcome_unknown`, repeat it.
     pub async fn update_bucket(&self, bucket: &str, update: BucketUpdate) -> Result<BucketSummary, Error> {
         execute_typed!(self, Operation::UpdateBucket { bucket: bucket.to_owned(), update }, Output::Bucket)
+    }
+
+    /// Exact once writes are quiet. Unless `prefix` is empty, the nodes scan its keys.
+    pub async fn get_usage(&self, bucket: &str, prefix: &str) -> Result<Usage, Error> {
+        let operation = Operation::GetUsage { bucket: bucket.to_owned(), prefix: prefix.to_owned() };
+        execute_typed!(self, operation, Output::Usage)
     }
 
     pub async fn delete_bucket(&self, bucket: &str) -> Result<(), Error> {

@@ -270,6 +270,7 @@ impl Router {
                     None => Error::invalid_argument(message),
                 }
             }
+            Rejection::QuotaExceeded(message) => Error::new(ErrorCode::QuotaExceeded, message),
             Rejection::PermissionDenied(message) => Error::new(ErrorCode::PermissionDenied, message),
         };
         self.finish_search(route_key);

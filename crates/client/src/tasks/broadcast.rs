@@ -51,10 +51,15 @@ impl BucketBroadcast {
         };
         self.is_empty &= is_empty;
         self.max_version_counter = self.max_version_counter.max(version_counter);
+        Ok(self.finish_call(context, tag, shard_end))
+    }
+
+    /// Returns whether every shard has answered.
+    pub fn finish_call(&mut self, context: &mut Context, tag: u32, shard_end: Position) -> bool {
         // The shard ends earlier than expected if it has split.
         let end = self.unanswered.remove(&tag).expect("a call finishes once");
         self.call_shards(context, &PositionRange { start: shard_end, end });
-        Ok(self.unanswered.is_empty())
+        self.unanswered.is_empty()
     }
 
     /// Calls each shard that the map has for the bucket's positions in `range`.

@@ -27,8 +27,10 @@ use super::partition_garbage::PartitionGarbageTask;
 use super::partitions::ListPartitionsTask;
 use super::ping::PingTask;
 use super::purge::PurgeTask;
+use super::quota_check::QuotaCheckTask;
 use super::split::SplitTask;
 use super::status::StatusTask;
+use super::usage::UsageTask;
 use super::verification::VerificationTask;
 use crate::effects::CoreContext;
 use crate::routing::router::Router;
@@ -52,6 +54,8 @@ pub(crate) enum Task {
     Ping(PingTask),
     BucketSummary(BucketSummaryTask),
     BucketUpdate(Box<BucketUpdateTask>),
+    Usage(Box<UsageTask>),
+    QuotaCheck(Box<QuotaCheckTask>),
     Call(CallTask),
     Creation(CreationTask),
     BucketList(BucketListTask),
@@ -167,6 +171,8 @@ impl Task {
             Operation::UpdateBucket { bucket, update } => {
                 Task::BucketUpdate(Box::new(BucketUpdateTask::new(bucket, update)))
             }
+            Operation::GetUsage { bucket, prefix } => Task::Usage(Box::new(UsageTask::new(bucket, prefix))),
+            Operation::CheckQuota { layout } => Task::QuotaCheck(Box::new(QuotaCheckTask::new(layout))),
             Operation::CreateBucket { bucket, stripe_count, options } => {
                 let creation_token = core_context.random.random();
                 Task::Creation(CreationTask {
@@ -219,6 +225,8 @@ impl Task {
             Task::Ping(task) => task.handle_event(context, event),
             Task::BucketSummary(task) => task.handle_event(context, event),
             Task::BucketUpdate(task) => task.handle_event(context, event),
+            Task::Usage(task) => task.handle_event(context, event),
+            Task::QuotaCheck(task) => task.handle_event(context, event),
             Task::Call(task) => task.handle_event(context, event),
             Task::BucketList(task) => task.handle_event(context, event),
             Task::Creation(task) => task.handle_event(context, event),

@@ -14,6 +14,7 @@ define_endpoints! {
     "create_bucket"(CreateBucketRequest), CreateBucket -> Empty: Empty {} => ();
     "get_bucket"(GetBucketRequest), GetBucket -> Bucket: Bucket(bucket) => bucket;
     "update_bucket"(UpdateBucketRequest), UpdateBucket -> Bucket: Bucket(bucket) => bucket;
+    "get_usage"(GetUsageRequest), GetUsage -> Usage: Usage(usage) => usage;
     "delete_bucket"(DeleteBucketRequest), DeleteBucket -> Empty: Empty {} => ();
     "list_buckets"(ListBucketsRequest), ListBuckets -> BucketList: Buckets(page) => page;
 }
@@ -57,6 +58,11 @@ define_request! {
     }
 }
 
+define_request! {
+    GetUsageRequest { bucket: String, prefix: Option<String> } =>
+        Operation::GetUsage { bucket, prefix: prefix.unwrap_or_default() }
+}
+
 define_request! { DeleteBucketRequest { bucket: String } => Operation::DeleteBucket { bucket } }
 
 define_request! {
@@ -69,6 +75,9 @@ define_request! {
 }
 
 convert_fields! {
+    zonemeta_protocol::Usage => proto::Usage {
+        object_count, object_bytes, noncurrent_count, noncurrent_bytes, delete_marker_count, upload_bytes
+    }
     BucketPage => proto::BucketList { buckets, next_continuation_token }
     BucketSummary => proto::Bucket {
         name, stripe_count, stripe_depth, versioning, version_floor, created_at, change_retention_s,

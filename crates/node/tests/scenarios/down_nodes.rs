@@ -232,7 +232,11 @@ fn move_leaders_from_node_whose_reads_hang() {
             .disk
             .set_engine_faults(EngineFaults { would_block_probability: 1.0, ..Default::default() });
         cluster[leader].conditions.read_latency = Duration::MAX;
-        cluster.submit_put(leader, SHARD, "pending", 1);
+        if !is_loaded {
+            // A leader loads its buckets within a second, and again after a split.
+            cluster.split_shard();
+        }
+        cluster.submit_put(leader, SHARD, "key-pending", 1);
         for index in 0..read_count {
             cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, &format!("key-{index}")));
         }

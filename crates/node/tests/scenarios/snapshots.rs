@@ -206,7 +206,8 @@ fn hash_a_large_shard_in_several_jobs() {
     let find_digest = |cluster: &Cluster| cluster.find_replica(leader, SHARD).unwrap().verification;
     cluster.wait_until("the leader has a digest", |cluster| find_digest(cluster).is_some());
     assert!(cluster.time - start > SECOND, "the digest took {:?}", cluster.time - start);
-    assert_eq!(find_digest(&cluster).unwrap().row_count, KEY_COUNT as u64);
+    // The usage counters take two rows.
+    assert_eq!(find_digest(&cluster).unwrap().row_count, KEY_COUNT as u64 + 2);
 }
 
 #[test]

@@ -95,8 +95,9 @@ fn start_with_lagging_node() -> (Cluster, [NodeId; 3]) {
 fn keep_rows_of_a_forgotten_split_until_its_child_replaces_them() {
     let (mut cluster, [leader, _, third]) = start_with_lagging_node();
     cluster.split_shard();
-    // A nearly full disk makes the leader release its history.
+    // A nearly full disk makes the leader release its history. The file makes the free fifth exceed a step of the log.
     let fs = cluster[leader].disk.fs.clone();
+    fs.replace_file("/data/filler".as_ref(), &vec![0; 1 << 20]).unwrap();
     let space = fs.get_space("/".as_ref()).unwrap();
     fs.set_capacity((space.total_bytes - space.available_bytes) * 5 / 4);
     cluster.run_for(3 * SECOND);

@@ -74,6 +74,7 @@ declare_stored_types!(
 impl Stored for bool {}
 impl Stored for u32 {}
 impl Stored for u64 {}
+impl Stored for i128 {}
 impl Stored for str {}
 impl Stored for String {}
 impl<const LENGTH: usize> Stored for [u8; LENGTH] where Self: Serialize {}

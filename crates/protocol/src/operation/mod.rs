@@ -108,6 +108,10 @@ pub enum Operation {
     ScanObjects(Box<ScanObjects>),
     /// Returns `Garbage`.
     ListPartitionGarbage(Box<ListPartitionGarbage>),
+    /// Returns `Usage`. An empty `prefix` selects the whole bucket, which needs no scan.
+    GetUsage { bucket: String, prefix: String },
+    /// Used by nodes: compares a bucket's usage with its quota, and tells its shards. Returns `Done`.
+    CheckQuota { layout: crate::BucketLayout },
 }
 
 // The columns are the name, the access, the routing through proxies, the target, the memory, and the validation of
@@ -163,6 +167,10 @@ define_operation_table! {
         Memory::STRIPE_CALLS, Ok(());
     ListBuckets {} => "list_buckets", Read, Paged, Catalog, Memory::CATALOG, Ok(());
     ListBucketPage(request) => "list_buckets", Read, Any, Cluster, Memory::BUCKET_PAGE, request.validate();
+    GetUsage { bucket, prefix } => "get_usage", Read, Any, Bucket(bucket), Memory::STRIPE_CALLS,
+        validate_range("prefix length in bytes", prefix.len(), 0, crate::limits::MAX_KEY_BYTES);
+    CheckQuota { layout } => "check_quota", Coordinate, Any, Cluster, Memory::STRIPE_CALLS,
+        buckets::validate_stripe_count(layout.stripe_count);
     PurgeBucket { bucket, deleted } => "purge_bucket", Administer, Any, Bucket(bucket),
         Memory::NONE, buckets::validate_stripe_count(deleted.layout.stripe_count);
     ResumeBucketDeletion { bucket, .. } => "resume_bucket_deletion", Administer, Any, Bucket(bucket),
@@ -222,4 +230,5 @@ pub enum Output {
     BucketPage(BucketPage),
     Partitions(Vec<String>),
     Scan(ScanPage),
+    Usage(crate::Usage),
 }

@@ -235,6 +235,7 @@ impl Metrics {
             Rejection::BucketFenced => "bucket_fenced",
             Rejection::BucketDeleted => "bucket_deleted",
             Rejection::InsufficientStorage => "insufficient_storage",
+            Rejection::QuotaExceeded(_) => "quota_exceeded",
             Rejection::InvalidArgument(_) => "invalid_argument",
             Rejection::PermissionDenied(_) => "permission_denied",
         };

@@ -60,7 +60,8 @@ impl World {
         self.check_history().map_err(|error| format!("after the recovery: {error}"))?;
         result.and(history::check_new_versions(&earlier_events, &self.workload.history))?;
         change_read.map_or(Ok(()), |read| self.check_cursor_after_recovery(read))?;
-        self.check_versioning(was_updated)
+        self.check_versioning(was_updated)?;
+        self.check_usage_and_quota()
     }
 
     fn run_workload(&mut self, duration: Nanos) -> CheckResult {

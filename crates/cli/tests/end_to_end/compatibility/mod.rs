@@ -95,6 +95,11 @@ fn check_fixture(fixture: &Path) {
     if objects.iter().all(is_in_the_past) {
         check_new_versions(&client, &migrated_objects);
     }
+    for bucket in
+        std::collections::BTreeSet::from_iter(objects.iter().map(|object| get_string(&object["bucket"])))
+    {
+        crate::usage::check_usage(&client, &bucket, "");
+    }
     assert_eq!(list_disk_directories(cluster.get_directory()), stored_disks, "a node abandoned its disk");
     drop(cluster);
     check_import(&fixture.join(EXPORT_NAME), &objects);

@@ -74,6 +74,7 @@ impl World {
             self.activity.add_count("model_keys_linearized", report.linearized_key_count);
             self.activity.add_count("model_keys_unresolved", report.unresolved_key_count);
             self.check_bucket_scans(index, &contents).map_err(describe_violation)?;
+            self.check_usage(name)?;
             if name == RECREATED_BUCKET && self.scenario.outcome_retention <= MAX_PURGED_RETENTION {
                 self.resolve_acknowledgements(index)?;
                 self.check_purge(name, contents)?;
@@ -129,7 +130,7 @@ impl World {
         }
     }
 
-    fn fetch_contents(&mut self, bucket: &str) -> Result<BucketContents, String> {
+    pub fn fetch_contents(&mut self, bucket: &str) -> Result<BucketContents, String> {
         let mut pages = self.fetch_pages(bucket, |listing| {
             Operation::ListVersions(Box::new(ListVersions {
                 listing,
@@ -193,7 +194,7 @@ impl World {
         Ok(matches!(output, Output::Bucket(summary) if summary.versioning))
     }
 
-    pub(super) fn fetch_entry(&mut self, bucket: &str) -> Result<CatalogEntry, String> {
+    pub fn fetch_entry(&mut self, bucket: &str) -> Result<CatalogEntry, String> {
         let output = self.fetch_output(ControlRequest::GetBucket { name: bucket.into() }.into())?;
         if let Output::Reply(reply) = &output
             && let Reply::Control(response) = &**reply

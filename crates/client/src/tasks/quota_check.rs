@@ -1,0 +1,90 @@
+//! Runs one check of a quota. [`QuotaVerdict`] has the protocol.
+
+use rand::RngExt;
+use zonemeta_protocol::{BucketCommand, BucketLayout, Output, QuotaCheckId, QuotaVerdict, Reply};
+
+use super::context::Context;
+use super::event::{Event, Step};
+use super::usage_counters::{CounterReads, build_shard_call};
+use crate::routing::call::{CallRequest, Failure};
+
+enum Phase {
+    Unstarted,
+    Reading(CounterReads),
+    Sending {
+        check_id: QuotaCheckId,
+        unanswered_count: usize,
+        /// For the shards that need the check.
+        last_calls: Vec<CallRequest>,
+    },
+}
+
+pub(crate) struct QuotaCheckTask {
+    layout: BucketLayout,
+    phase: Phase,
+}
+
+impl QuotaCheckTask {
+    pub fn new(layout: BucketLayout) -> QuotaCheckTask {
+        QuotaCheckTask { layout, phase: Phase::Unstarted }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
+        match (&mut self.phase, event) {
+            (Phase::Reading(reads), Event::CallFinished { tag, result }) => {
+                if !reads.handle_result(context, tag, result)? {
+                    return Ok(None);
+                }
+                let Some(phase) = start_verdict_calls(context, self.layout, reads) else {
+                    return Ok(Some(Output::Done));
+                };
+                self.phase = phase;
+            }
+            (Phase::Sending { check_id, unanswered_count, .. }, Event::CallFinished { result, .. }) => {
+                // The later check completes the division of the quota, or is repeated.
+                if let Reply::ShardUsage(usage) = result.reply.map_err(Failure::into_error)?
+                    && usage.quota.is_some_and(|quota| quota.last_check_id > *check_id)
+                {
+                    return Ok(Some(Output::Done));
+                }
+                *unanswered_count -= 1;
+            }
+            _ => self.phase = Phase::Reading(CounterReads::start_calls(context, self.layout)),
+        }
+        let Phase::Sending { unanswered_count: unanswered_count @ 0, last_calls, .. } = &mut self.phase
+        else {
+            return Ok(None);
+        };
+        *unanswered_count = last_calls.len();
+        last_calls.drain(..).for_each(|call| context.start_call(0, call));
+        Ok((*unanswered_count == 0).then_some(Output::Done))
+    }
+}
+
+/// Returns `None` if the usage is unknown, or the bucket has no quota.
+fn start_verdict_calls(context: &mut Context, layout: BucketLayout, reads: &CounterReads) -> Option<Phase> {
+    let total_amounts = reads.sum_counters()?.get_quota_amounts();
+    let iter_quotas = || reads.shards.iter().filter_map(|shard| shard.quota.as_ref());
+    let quota = iter_quotas().max_by_key(|quota| quota.generation)?.quota;
+    let last_number = iter_quotas().map(|quota| quota.last_check_id.0).max()?;
+    let check_id = (last_number + 1, context.router.core_context.random.random());
+    let (mut unanswered_count, mut last_calls) = (0, Vec::new());
+    for shard in &reads.shards {
+        let verdict = QuotaVerdict {
+            check_id,
+            quota,
+            total_amounts,
+            shard_count: reads.shards.len() as u32,
+            shard_amounts: shard.counters?.get_quota_amounts(),
+            shard_range: shard.range.clone(),
+        };
+        let call = build_shard_call(layout, shard, BucketCommand::StoreQuotaVerdict(Box::new(verdict)));
+        if shard.quota.as_ref().is_some_and(|quota| quota.needs_check) {
+            last_calls.push(call);
+        } else {
+            unanswered_count += 1;
+            context.start_call(0, call);
+        }
+    }
+    Some(Phase::Sending { check_id, unanswered_count, last_calls })
+}
