@@ -76,6 +76,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The clock of {{ $labels.instance }} differs from its peers' by {{ $value }} ms."}
+      - alert: ZonemetaLifecycleLag
+        expr: zonemeta_lifecycle_lag_seconds > 3600
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Lifecycle rules are {{ $value }} s late on {{ $labels.instance }}, or the clocks have stepped."}
       - alert: ZonemetaGarbageHoldStalled
         expr: sum(zonemeta_garbage_holds{state="stalled"}) > 0
         labels: {severity: warning}

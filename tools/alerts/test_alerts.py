@@ -53,6 +53,8 @@ CASES = {
     "finished_hold": ({1: HEALTHY | {'zonemeta_garbage_holds,state="finished"': ONE}}, []),
     "stalled_hold": ({1: HEALTHY | {'zonemeta_garbage_holds,state="stalled"': ONE}}, ["GarbageHoldStalled"]),
     "recovery_hold": ({1: HEALTHY | {'zonemeta_garbage_holds,state="recovery"': ONE}}, ["GarbageHeldAfterRecovery"]),
+    "lifecycle_pass": ({1: HEALTHY | {"zonemeta_lifecycle_lag_seconds": "900+0x9"}}, []),
+    "lifecycle_lag": ({1: HEALTHY | {"zonemeta_lifecycle_lag_seconds": "4000+0x9"}}, ["LifecycleLag"]),
     "full_disk": ({1: HEALTHY | {'zonemeta_rejections_total,reason="insufficient_storage"': INCREASING}}, ["DiskFull"]),
 }
 
