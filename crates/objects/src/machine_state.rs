@@ -27,17 +27,21 @@ pub(crate) struct MachineState {
 }
 
 /// Stored only if it differs from the default, which it must not below cluster version 7.
+/// Every log entry has the names of the fields, so they are short.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct StateExtension {
     /// The latest epoch that the shard was told to enter. `None` while it assigns versions as 0.3.0 does.
+    #[serde(rename = "e")]
     pub epoch: Option<RecoveryEpoch>,
     /// The lowest stamp that the commit clock can still assign.
+    #[serde(rename = "s")]
     pub stamp: CommitStamp,
     /// Above the stamp of every logged change.
+    #[serde(rename = "l")]
     pub log_end: CommitStamp,
     /// `None` while no bucket of the shard has a lifecycle rule.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(rename = "c", skip_serializing_if = "Option::is_none")]
     pub lifecycle_clock: Option<ClockState>,
 }
 
