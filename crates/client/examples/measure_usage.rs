@@ -74,7 +74,7 @@ async fn measure_reads(client: Client, bucket: &str, call_count: u64) -> Result<
 async fn measure_quota(client: Client, stripe_count: u16, writer_count: u64) -> Result<(), Error> {
     let (bucket, max_objects) = (format!("quota-{}", std::process::id()), writer_count * OBJECTS_PER_WRITER);
     let options = BucketOptions {
-        quota: Some(Quota { max_objects: Some(max_objects), max_bytes: None }),
+        quota: Quota { max_objects: Some(max_objects), max_bytes: None },
         ..Default::default()
     };
     client.create_bucket_with_options(&bucket, Some(stripe_count), options).await?;

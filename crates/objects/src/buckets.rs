@@ -106,7 +106,7 @@ impl ObjectMachine {
                 let result = self.find_read_rejection(layout.bucket_id).map_or(Ok(reply), Err);
                 context.effects.responses.push((reply_id, result));
             }
-            BucketCommand::GetUsage { min_count_era } => {
+            BucketCommand::GetUsage { min_count_era } | BucketCommand::GetQuotaUsage { min_count_era } => {
                 self.report_usage(context, reply_id, layout, min_count_era)
             }
             BucketCommand::StartQuotaCheck => self.coordinate_quota_check(context, reply_id, layout),

@@ -77,7 +77,7 @@ impl ShardRequest {
             ShardRequest::GetOutcome { .. } | ShardRequest::AcknowledgeGarbage { .. } => Access::Write,
             ShardRequest::Bucket(request) => match request.command {
                 BucketCommand::GetSettings | BucketCommand::GetUsage { .. } => Access::Read,
-                BucketCommand::StartQuotaCheck | BucketCommand::StoreQuotaVerdict(_) => Access::Coordinate,
+                _ if self.is_quota_check() => Access::Coordinate,
                 _ => Access::Administer,
             },
             ShardRequest::SetBucketState { .. } | ShardRequest::StartVerification => Access::Administer,
@@ -89,6 +89,14 @@ impl ShardRequest {
             ShardRequest::Write(write) => write.mutation.get_access(),
             ShardRequest::Control(request) => request.get_access(),
         }
+    }
+
+    /// Whether the request is part of a quota check, which must not be shed with the flood of writes that it ends.
+    #[inline]
+    pub fn is_quota_check(&self) -> bool {
+        use BucketCommand::{GetQuotaUsage, StartQuotaCheck, StoreQuotaVerdict};
+        matches!(self, ShardRequest::Bucket(request)
+            if matches!(request.command, StartQuotaCheck | GetQuotaUsage { .. } | StoreQuotaVerdict(_)))
     }
 
     /// Whether the request can change replicated state.

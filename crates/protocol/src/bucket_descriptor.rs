@@ -108,6 +108,8 @@ pub enum BucketCommand {
     GetUsage { min_count_era: u64 },
     /// Returns `Done`. The shard's node checks the quota, unless it has just done so.
     StartQuotaCheck,
+    /// `GetUsage` for a quota check.
+    GetQuotaUsage { min_count_era: u64 },
     /// Returns `ShardUsage` once the verdict is applied, or `Done` without a quota.
     StoreQuotaVerdict(Box<crate::QuotaVerdict>),
 }

@@ -8,13 +8,13 @@ use crate::{BucketId, Position, ShardId, ShardRequest};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Flow {
     pub shard_id: ShardId,
-    /// 0 for a request without a position.
+    /// 0 for a request without a position, and for a quota check.
     pub bucket_id: BucketId,
 }
 
 impl Flow {
     pub fn new(shard_id: ShardId, request: &ShardRequest) -> Flow {
-        let position = request.get_position().and_then(Position::split);
+        let position = request.get_position().filter(|_| !request.is_quota_check()).and_then(Position::split);
         Flow { shard_id, bucket_id: position.map_or(BucketId(0), |(_, bucket_id, _)| bucket_id) }
     }
 }

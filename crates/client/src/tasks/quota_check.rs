@@ -49,7 +49,7 @@ impl QuotaCheckTask {
                 }
                 *unanswered_count -= 1;
             }
-            _ => self.phase = Phase::Reading(CounterReads::start_calls(context, self.layout)),
+            _ => self.phase = Phase::Reading(CounterReads::start_calls(context, self.layout, true)),
         }
         let Phase::Sending { unanswered_count: unanswered_count @ 0, last_calls, .. } = &mut self.phase
         else {

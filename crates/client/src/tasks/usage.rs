@@ -58,7 +58,7 @@ impl UsageTask {
                 self.phase = match self.resolver.handle_event(context, event)?.map(|bucket| bucket.layout) {
                     None => Phase::Resolving,
                     Some(layout) if self.prefix.is_empty() => {
-                        Phase::ReadingCounters(layout, CounterReads::start_calls(context, layout))
+                        Phase::ReadingCounters(layout, CounterReads::start_calls(context, layout, false))
                     }
                     Some(layout) => Phase::Scanning(UsageScan::start_calls(context, layout, &self.prefix)),
                 };

@@ -16,17 +16,31 @@ const COUNT_REQUEST_TAG: u32 = 0;
 
 pub(super) struct CounterReads {
     broadcast: BucketBroadcast,
+    is_quota_check: bool,
     pub shards: Vec<ShardUsage>,
     /// Whether the shards of a divided stripe differ in their `count_era`.
     has_outdated_count: bool,
     unanswered_request_count: usize,
 }
 
+fn build_command(is_quota_check: bool, min_count_era: u64) -> BucketCommand {
+    if is_quota_check {
+        BucketCommand::GetQuotaUsage { min_count_era }
+    } else {
+        BucketCommand::GetUsage { min_count_era }
+    }
+}
+
 impl CounterReads {
-    pub fn start_calls(context: &mut Context, layout: BucketLayout) -> CounterReads {
-        let broadcast =
-            BucketBroadcast::start_calls(context, layout, BucketCommand::GetUsage { min_count_era: 0 });
-        CounterReads { broadcast, shards: Vec::new(), has_outdated_count: false, unanswered_request_count: 0 }
+    pub fn start_calls(context: &mut Context, layout: BucketLayout, is_quota_check: bool) -> CounterReads {
+        let broadcast = BucketBroadcast::start_calls(context, layout, build_command(is_quota_check, 0));
+        CounterReads {
+            broadcast,
+            is_quota_check,
+            shards: Vec::new(),
+            has_outdated_count: false,
+            unanswered_request_count: 0,
+        }
     }
 
     /// Returns whether all calls have finished.
@@ -75,7 +89,7 @@ impl CounterReads {
             if shard.count_era < min_count_era {
                 self.has_outdated_count = true;
                 self.unanswered_request_count += 1;
-                let command = BucketCommand::GetUsage { min_count_era };
+                let command = build_command(self.is_quota_check, min_count_era);
                 context
                     .start_call(COUNT_REQUEST_TAG, build_shard_call(self.broadcast.layout, shard, command));
             }

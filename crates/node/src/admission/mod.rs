@@ -96,9 +96,10 @@ pub(crate) struct Caller {
     write_hash: Option<u64>,
 }
 
-/// Whether `request` directs repair or placement. It writes little, and may be all that can end a write backlog.
+/// Whether `request` directs repair, placement or a quota. It writes little, and may be all that can end a write backlog.
 fn is_control_traffic(request: &ShardRequest) -> bool {
     matches!(request, ShardRequest::Reconfigure(_) | ShardRequest::Control(ControlRequest::Placement(_)))
+        || request.is_quota_check()
 }
 
 /// One request's job in the read pool.
