@@ -8,7 +8,6 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
-use crate::missed_reads::MissedReads;
 use crate::shared_slice::SharedSlice;
 
 /// The slot, hash bucket and reference count of an entry, and its share of evicted entries' history.
@@ -57,7 +56,6 @@ pub struct Caches {
     rows: SizedCache<u64, CachedRow>,
     /// By table ID and block index.
     blocks: SizedCache<(u64, usize), SharedSlice>,
-    pub missed_reads: MissedReads,
     capacity_bytes: usize,
 }
 
@@ -85,12 +83,7 @@ fn divide_capacity(capacity_bytes: usize) -> (usize, usize) {
 impl Caches {
     pub fn new(capacity_bytes: usize) -> Caches {
         let (row_bytes, block_bytes) = divide_capacity(capacity_bytes);
-        Caches {
-            rows: create_cache(row_bytes, 512),
-            blocks: create_cache(block_bytes, 4096),
-            missed_reads: MissedReads::default(),
-            capacity_bytes,
-        }
+        Caches { rows: create_cache(row_bytes, 512), blocks: create_cache(block_bytes, 4096), capacity_bytes }
     }
 
     /// Shrinks the caches by the memory of indexes, filters and the buffers that snapshots keep, to no less than an eighth.

@@ -11,7 +11,6 @@ mod keys;
 mod layout;
 mod local_rows;
 mod manifest;
-mod missed_reads;
 mod options;
 mod pacing;
 mod reader;
@@ -31,8 +30,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zonemeta_memory::{prefetch_line, prefetch_value as prefetch_bytes};
 use zonemeta_storage::{
-    CachedRead, Engine, FileSystem, KeySpan, RowReader, RowVisitor, ScanEnd, StorageError, StorageResult,
-    WriteBatch,
+    BlockReads, CachedRead, Engine, FileSystem, KeySpan, RowReader, RowVisitor, ScanEnd, StorageError,
+    StorageResult, WriteBatch,
 };
 
 use crate::keys::Bounds;
@@ -161,18 +160,18 @@ impl TieredEngine {
 
     /// A lookup reads a buffer under its lock, so it needs no limit to see only whole writes.
     #[inline]
-    fn read_latest<T>(&self, may_block: bool, read: impl FnOnce(Reader<'_>) -> T) -> T {
-        read(Reader { store: &self.store, version: &self.store.version.load(), limit: u32::MAX, may_block })
+    fn read_latest<T>(&self, block_reads: Option<&BlockReads>, read: impl FnOnce(Reader<'_>) -> T) -> T {
+        read(Reader { store: &self.store, version: &self.store.version.load(), limit: u32::MAX, block_reads })
     }
 
     fn scan_latest(
         &self,
-        may_block: bool,
+        block_reads: Option<&BlockReads>,
         start: &[u8],
         end: &[u8],
         visitor: &mut RowVisitor<'_>,
     ) -> StorageResult<ScanEnd> {
-        self.read_latest(may_block, |reader| {
+        self.read_latest(block_reads, |reader| {
             Reader { limit: reader.version.buffers[0].get_limit(), ..reader }.scan_rows(start, end, visitor)
         })
     }
@@ -180,11 +179,11 @@ impl TieredEngine {
 
 impl RowReader for TieredEngine {
     fn get(&self, key: &[u8]) -> StorageResult<Option<Bytes>> {
-        self.read_latest(true, |reader| reader.read_value(key))
+        self.read_latest(None, |reader| reader.read_value(key))
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd> {
-        self.scan_latest(true, start, end, visitor)
+        self.scan_latest(None, start, end, visitor)
     }
 }
 
@@ -193,8 +192,8 @@ impl Engine for TieredEngine {
         self.store.write_batches(batches)
     }
 
-    fn get_cached(&self, key: &[u8]) -> StorageResult<CachedRead> {
-        match self.read_latest(false, |reader| reader.find_value(key)) {
+    fn get_cached(&self, key: &[u8], block_reads: &BlockReads) -> StorageResult<CachedRead> {
+        match self.read_latest(Some(block_reads), |reader| reader.find_value(key)) {
             Err(StorageError::DamagedRows(_)) => Ok(CachedRead::WouldBlock),
             result => result,
         }
@@ -204,17 +203,14 @@ impl Engine for TieredEngine {
         &self,
         start: &[u8],
         end: &[u8],
+        block_reads: &BlockReads,
         visitor: &mut RowVisitor<'_>,
     ) -> StorageResult<Option<ScanEnd>> {
-        match self.scan_latest(false, start, end, visitor) {
+        match self.scan_latest(Some(block_reads), start, end, visitor) {
             Ok(ScanEnd::Incomplete(_)) | Err(StorageError::DamagedRows(_)) => Ok(None),
             Err(StorageError::Io(error)) if error.kind() == std::io::ErrorKind::WouldBlock => Ok(None),
             result => result.map(Some),
         }
-    }
-
-    fn start_missed_reads(&self) {
-        self.store.caches.missed_reads.start_reads();
     }
 
     fn is_warming_cache(&self) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use zonemeta_storage::{CachedRead, RowVisitor, ScanEnd, ScanStep, StorageResult};
+use zonemeta_storage::{BlockReads, CachedRead, RowVisitor, ScanEnd, ScanStep, StorageResult};
 
 use crate::buffer::BufferCursor;
 use crate::compaction::{TombstoneRange, TombstoneSpan};
@@ -22,8 +22,8 @@ pub struct Reader<'a> {
     pub version: &'a Version,
     /// Hides the later writes to the version's first buffer.
     pub limit: u32,
-    /// Whether reads may wait for the disk.
-    pub may_block: bool,
+    /// `None` if reads may wait for the disk.
+    pub block_reads: Option<&'a BlockReads>,
 }
 
 impl<'a> Reader<'a> {
@@ -44,7 +44,7 @@ impl<'a> Reader<'a> {
             }
         }
         for run in runs.iter().filter(|run| run.table.may_contain(hash)) {
-            match run.table.find_value(key, hash, &self.store.caches, self.may_block)? {
+            match run.table.find_value(key, hash, &self.store.caches, self.block_reads)? {
                 TableRead::Absent => {}
                 TableRead::Found(value) => return Ok(CachedRead::Ready(value)),
                 TableRead::WouldBlock => return Ok(CachedRead::WouldBlock),
@@ -69,7 +69,7 @@ impl<'a> Reader<'a> {
             merge.add_source(cursor, bounds.start, &deleted_ranges)?;
             deleted_ranges.extend(own_ranges);
         }
-        let access = Access::Scan { caches: &self.store.caches, may_block: self.may_block };
+        let access = Access::Scan { caches: &self.store.caches, block_reads: self.block_reads };
         let directory_hash = bounds.find_common_directory().map(|directory| self.store.hash_key(directory));
         directory_hash.inspect(|&hash| runs.iter().for_each(|run| run.table.prefetch_filter(hash)));
         let mut result = Ok(());
@@ -134,9 +134,9 @@ impl Scan<'_> {
         bounds: Bounds<'_>,
         visitor: &mut RowVisitor<'_>,
     ) -> StorageResult<Option<ScanEnd>> {
-        let Reader { store, version, may_block, .. } = *self.reader;
+        let Reader { store, version, block_reads, .. } = *self.reader;
         let max_skipped_count =
-            store.options.max_skipped_count / if may_block { 1 } else { WORKER_SKIP_DIVISOR };
+            store.options.max_skipped_count / if block_reads.is_none() { 1 } else { WORKER_SKIP_DIVISOR };
         let mut span = TombstoneSpan::default();
         while let Some((key, value, source_index)) = merge.get_row() {
             let Some(value) = value else {

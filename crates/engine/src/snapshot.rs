@@ -23,7 +23,7 @@ impl Snapshot {
     }
 
     fn get_reader(&self) -> Reader<'_> {
-        Reader { store: &self.store, version: &self.version, limit: self.limit, may_block: true }
+        Reader { store: &self.store, version: &self.version, limit: self.limit, block_reads: None }
     }
 }
 

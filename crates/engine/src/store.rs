@@ -265,9 +265,9 @@ impl Store {
             self.retired_buffers.lock().iter().map(|buffer| buffer.get_size_bytes()).sum();
         self.caches.reserve_memory(metadata_bytes + retired_bytes);
         // A direct read takes half the CPU time, which outweighs the page cache's hits from this size on.
-        self.caches
-            .missed_reads
-            .set_direct(self.get_layout().get_size_bytes() / 2 > self.options.memory_bytes);
+        let layout = self.get_layout();
+        let is_direct = layout.get_size_bytes() / 2 > self.options.memory_bytes;
+        layout.list_tables().values().for_each(|run| run.table.get_reader().set_direct_reads(is_direct));
         Ok(())
     }
 

@@ -1,13 +1,13 @@
 //! The inputs and effects that pass between a worker and its host.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use zonemeta_liveness::{LivenessView, WorkerReport};
 use zonemeta_protocol::{Error, Flow, MonotonicTime, NodeId, Operation, Output, Request, Response, ShardId};
 use zonemeta_replication::{ChildReplica, JobOutput, ReadOutput, ReplicaId};
-use zonemeta_storage::{DiskSpace, Engine, LogPosition, StorageError, StorageResult};
+use zonemeta_storage::{BlockReads, DiskSpace, Engine, LogPosition, RingTask, StorageError, StorageResult};
 
 use crate::PeerFrame;
 use crate::admission::ReadPermit;
@@ -73,11 +73,16 @@ pub enum Effect {
 
 type JobFunction = dyn FnOnce(&dyn Engine) -> StorageResult<JobResult> + Send;
 
+enum Work {
+    Function(Box<JobFunction>),
+    Request(Box<(RequestJob, ReadPermit)>),
+}
+
 /// Work that may block on the disk.
 pub struct Job {
     is_foreground: bool,
     is_long_read: bool,
-    function: Box<JobFunction>,
+    work: Work,
 }
 
 impl Job {
@@ -85,7 +90,11 @@ impl Job {
         is_foreground: bool,
         function: impl FnOnce(&dyn Engine) -> StorageResult<JobResult> + Send + 'static,
     ) -> Job {
-        Job { is_foreground, is_long_read: false, function: Box::new(function) }
+        Job { is_foreground, is_long_read: false, work: Work::Function(Box::new(function)) }
+    }
+
+    pub(crate) fn from_request(job: RequestJob, permit: ReadPermit) -> Job {
+        Job { is_foreground: true, is_long_read: false, work: Work::Request(Box::new((job, permit))) }
     }
 
     pub(crate) fn from_long_read(
@@ -105,11 +114,48 @@ impl Job {
     }
 
     pub fn run(self, engine: &dyn Engine) -> Completion {
-        Completion((self.function)(engine))
+        match self.work {
+            Work::Function(function) => Completion(function(engine)),
+            Work::Request(request) => Completion::with_permit(request.0.run_with_limit(engine), request.1),
+        }
+    }
+
+    /// Call once the job's [`BlockReads`] have ended. Never waits for the disk. A job that is returned needs further
+    /// reads if they are [resumable](BlockReads::is_resumable), and [`Job::run`] otherwise.
+    pub fn resume(mut self, engine: &dyn Engine) -> Result<Completion, Job> {
+        let output = match &mut self.work {
+            Work::Function(_) => None,
+            Work::Request(request) => request.0.try_read(engine),
+        };
+        match (output, self.work) {
+            (Some(output), Work::Request(request)) => {
+                Ok(Completion::with_permit(Ok(request.0.build_result(|_| output)), request.1))
+            }
+            (_, work) => Err(Job { work, ..self }),
+        }
+    }
+}
+
+impl RingTask for Job {
+    fn get_block_reads(&self) -> &BlockReads {
+        static NO_READS: LazyLock<BlockReads> = LazyLock::new(BlockReads::default);
+        match &self.work {
+            Work::Function(_) => &NO_READS,
+            Work::Request(request) => &request.0.read.block_reads,
+        }
     }
 }
 
 pub struct Completion(pub(crate) StorageResult<JobResult>);
+
+impl Completion {
+    fn with_permit(result: StorageResult<JobResult>, permit: ReadPermit) -> Completion {
+        Completion(result.map(|mut result| {
+            *result.find_permit_mut().expect("the result of a read has a permit") = Some(permit);
+            result
+        }))
+    }
+}
 
 /// Returns `None` if the job has read a damaged block.
 pub(crate) fn catch_damage<T>(result: StorageResult<T>) -> StorageResult<Option<T>> {

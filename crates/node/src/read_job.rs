@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use zonemeta_protocol::{Flow, MonotonicTime, Rejection};
 use zonemeta_replication::{ReadOutput, RequestRead};
-use zonemeta_storage::{RowReader, RowVisitor, ScanEnd, ScanStep, StorageResult};
+use zonemeta_storage::{Engine, NonblockingReader, RowReader, RowVisitor, ScanEnd, ScanStep, StorageResult};
 
 use crate::effect::{JobResult, catch_damage};
 
@@ -40,6 +40,12 @@ pub(crate) struct RequestJob {
 pub(crate) struct FailedRead(pub RequestRead, pub Rejection);
 
 impl RequestJob {
+    /// Repeats an attempt of the worker, whose work is bounded. Any error but a miss recurs on the read pool.
+    pub fn try_read(&mut self, engine: &dyn Engine) -> Option<ReadOutput> {
+        let RequestRead { block_reads, function, .. } = &mut self.read;
+        block_reads.start_round().then(|| function(&NonblockingReader { engine, block_reads }).ok())?
+    }
+
     /// Returns [`JobResult::WorkLimitExceeded`] or [`JobResult::Read`].
     pub fn run_with_limit(mut self, engine: &dyn RowReader) -> StorageResult<JobResult> {
         let is_burst = self.long_read_tokens.strong_count() > LONG_READ_BURST_COUNT;
@@ -74,7 +80,7 @@ impl RequestJob {
         self.build_result(|read| Box::new(FailedRead(read, rejection)))
     }
 
-    fn build_result(self, build_output: impl FnOnce(RequestRead) -> ReadOutput) -> JobResult {
+    pub fn build_result(self, build_output: impl FnOnce(RequestRead) -> ReadOutput) -> JobResult {
         let (shard_id, service_id) = (self.flow.shard_id, self.service_id);
         JobResult::Read { shard_id, service_id, output: Some(build_output(self.read)), permit: None }
     }

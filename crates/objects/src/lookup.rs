@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use zonemeta_protocol::{Condition, Mutation, Position, Rejection, Uuid};
 use zonemeta_replication::{MachineContext, ReplyId, RequestRead, RequestReadFunction};
-use zonemeta_storage::{CachedRead, RowReader, StorageResult};
+use zonemeta_storage::{BlockReads, CachedRead, RowReader, StorageResult};
 
 use crate::digest::{RequestDigest, hash_write};
 use crate::machine::{ObjectMachine, ReadResult};
@@ -162,7 +162,7 @@ impl Lookup {
         Ok(())
     }
 
-    pub fn start_job(self, context: &mut MachineContext<'_>, memory: RequestMemory) {
+    pub fn start_job(self, context: &mut MachineContext<'_>, memory: RequestMemory, block_reads: BlockReads) {
         let (reply_id, blocked_key) = (self.request.reply_id, Some(self.request.position.clone()));
         let mut unfinished = Some(self);
         let function: RequestReadFunction = Box::new(move |reader| {
@@ -173,7 +173,13 @@ impl Lookup {
             }
             Ok(Box::new(ReadResult::Lookup(lookup)))
         });
-        context.effects.request_reads.push(RequestRead { reply_id, snapshot: None, blocked_key, function });
+        context.effects.request_reads.push(RequestRead {
+            reply_id,
+            snapshot: None,
+            blocked_key,
+            block_reads,
+            function,
+        });
     }
 }
 
@@ -254,14 +260,15 @@ impl ObjectMachine {
         self.override_settings(&mut request);
         let mut lookup = self.copy_in_flight_rows(request);
         let needs_related_rows = lookup.request.find_related_write().is_some();
-        if !needs_related_rows && lookup.read_rows(|key| context.engine.get_cached(key))? {
+        let block_reads = BlockReads::default();
+        if !needs_related_rows && lookup.read_rows(|key| context.engine.get_cached(key, &block_reads))? {
             self.finish_lookup(context, &lookup)?;
             return Ok(None);
         }
         let position = lookup.request.position.clone();
         match self.pipeline.find_waiters(self.pipeline.get_last_sequence()) {
             Some(waiters) if needs_related_rows => waiters.push(Waiter::Lookup(Box::new(lookup))),
-            _ => lookup.start_job(context, self.memory.clone()),
+            _ => lookup.start_job(context, self.memory.clone(), block_reads),
         }
         Ok(Some(position))
     }

@@ -15,7 +15,7 @@ use zonemeta_replication::{
     MachineContext, MachineEffects, Proposal, ReadOutput, ReplyId, RequestRead, RequestReadFunction,
     StateMachine,
 };
-use zonemeta_storage::{CachedRead, RowReader, StorageResult};
+use zonemeta_storage::{BlockReads, CachedRead, RowReader, StorageResult};
 
 use crate::bucket_table::BucketTable;
 use crate::buckets::{EmptinessCheck, INITIALIZATION_REJECTION};
@@ -101,7 +101,7 @@ fn build_request_read(
     mut job: impl FnMut(&dyn RowReader) -> StorageResult<ReadResult> + Send + 'static,
 ) -> RequestRead {
     let function: RequestReadFunction = Box::new(move |reader| Ok(Box::new(job(reader)?)));
-    RequestRead { reply_id, snapshot: None, blocked_key: None, function }
+    RequestRead { reply_id, snapshot: None, blocked_key: None, block_reads: BlockReads::default(), function }
 }
 
 /// `job` may be called again after it has returned an error.
@@ -111,6 +111,16 @@ pub(crate) fn start_request_read(
     job: impl FnMut(&dyn RowReader) -> StorageResult<ReadResult> + Send + 'static,
 ) {
     context.effects.request_reads.push(build_request_read(reply_id, job));
+}
+
+/// Like [`start_request_read`], for a job that is short enough for the worker, where it has lacked `block_reads`.
+pub(crate) fn start_resumable_read(
+    context: &mut MachineContext<'_>,
+    reply_id: ReplyId,
+    block_reads: BlockReads,
+    job: impl FnMut(&dyn RowReader) -> StorageResult<ReadResult> + Send + 'static,
+) {
+    context.effects.request_reads.push(RequestRead { block_reads, ..build_request_read(reply_id, job) });
 }
 
 /// Like [`start_request_read`], for a job that needs all its reads to be of one instant.
@@ -396,12 +406,14 @@ fn serve_get(
 ) -> StorageResult<()> {
     let build_reply = |value: Option<Bytes>| value.map(slice_record).transpose().map(Reply::Record);
     let key = rows::encode_position_key(RECORD_FAMILY, position);
-    match context.engine.get_cached(&key)? {
+    let block_reads = BlockReads::default();
+    match context.engine.get_cached(&key, &block_reads)? {
         CachedRead::Ready(value) => context.effects.responses.push((reply_id, Ok(build_reply(value)?))),
         CachedRead::WouldBlock => {
-            start_request_read(
+            start_resumable_read(
                 context,
                 reply_id,
+                block_reads,
                 memory.build_reply_job(reply_id, move |reader| build_reply(reader.get(&key)?)),
             );
         }
@@ -499,7 +511,9 @@ impl StateMachine for ObjectMachine {
             match waiter {
                 Waiter::Response(reply_id, result) => context.effects.responses.push((reply_id, result)),
                 Waiter::BucketReport(reply_id, layout) => self.report_bucket(context, reply_id, layout),
-                Waiter::Lookup(lookup) => lookup.start_job(context, self.memory.clone()),
+                Waiter::Lookup(lookup) => {
+                    lookup.start_job(context, self.memory.clone(), BlockReads::default())
+                }
                 Waiter::Operation(operation) => context.effects.operations.push(*operation),
                 Waiter::LogRead(reply_id, request) => self.serve_log_read(context, reply_id, request),
                 Waiter::Memory(reservation) => drop(reservation),

@@ -1,7 +1,5 @@
-//! Starts scans and queries on the read pool, except short scans of cached objects, which run on the worker. A
+//! Starts scans and queries on the read pool, except short scans of objects, which run on the worker. A
 //! scan of a stripe is bounded (safety rule 12).
-
-use std::io;
 
 use bytes::Bytes;
 use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, MAX_SCAN_CONTENT_BYTES};
@@ -9,11 +7,15 @@ use zonemeta_protocol::{
     KeyQuery, ListEntry, ObjectSummary, Position, Reply, ScanKind, ScanRequest, ScanResponse,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
-use zonemeta_storage::{Engine, RowReader, RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult};
+use zonemeta_storage::{
+    BlockReads, NonblockingReader, RowReader, ScanEnd, ScanStep, StorageError, StorageResult,
+};
 
 use crate::empty_ranges::find_empty_end;
 use crate::garbage::{GarbageForm, GarbageRequest, find_excluded_bytes};
-use crate::machine::{ObjectMachine, ReadResult, start_request_read, start_snapshot_read};
+use crate::machine::{
+    ObjectMachine, ReadResult, start_request_read, start_resumable_read, start_snapshot_read,
+};
 use crate::record_row::RecordRow;
 use crate::rows::{RECORD_FAMILY, encode_position_key};
 use crate::upload_reads::{read_parts, scan_uploads};
@@ -27,21 +29,6 @@ const MAX_SEEK_COUNT: usize = 256;
 const ROW_KEY_PREFIX_BYTES: usize = 7;
 /// Bounds the time for which one scan keeps the worker from other requests.
 const MAX_INLINE_ENTRY_COUNT: u32 = 128;
-
-/// Fails instead of waiting for the disk.
-struct CachedReader<'a>(&'a dyn Engine);
-
-impl RowReader for CachedReader<'_> {
-    fn get(&self, _key: &[u8]) -> StorageResult<Option<Bytes>> {
-        Err(io::Error::from(io::ErrorKind::WouldBlock).into())
-    }
-
-    fn scan(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd> {
-        self.0
-            .scan_cached(start, end, visitor)?
-            .ok_or_else(|| io::Error::from(io::ErrorKind::WouldBlock).into())
-    }
-}
 
 impl ObjectMachine {
     pub(crate) fn start_scan(
@@ -96,8 +83,10 @@ impl ObjectMachine {
             return context.effects.responses.push((reply_id, Ok(Reply::Scan(response))));
         }
         self.empty_ranges.skip_empty_start(&mut scan.range);
+        let block_reads = BlockReads::default();
+        let cached_reader = NonblockingReader { engine: &**context.engine, block_reads: &block_reads };
         // An error other than a cache miss recurs on the read pool, which reports it.
-        if is_short && let Ok(response) = scan_objects(&CachedReader(&**context.engine), &scan, &shard_end) {
+        if is_short && let Ok(response) = scan_objects(&cached_reader, &scan, &shard_end) {
             scan.range.start = start;
             self.directories.store_scan(&self.memory, &scan, &response, self.in_flight_records.iter_keys());
             return context.effects.responses.push((reply_id, Ok(Reply::Scan(response))));
@@ -105,7 +94,7 @@ impl ObjectMachine {
         let watch_id =
             self.empty_ranges.start_watch(&start, &scan.range.end, self.in_flight_records.iter_keys());
         let memory = self.memory.clone();
-        start_request_read(context, reply_id, move |reader| {
+        start_resumable_read(context, reply_id, block_reads, move |reader| {
             let response = scan_objects(reader, &scan, &shard_end)?;
             let empty_end = find_empty_end(&response).min(shard_end.clone());
             Ok(ReadResult::ObjectScan(

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use zonemeta_protocol::{DiskFullness, Now, Operation, Position, Rejection, Reply, ShardRequest, Timestamp};
-use zonemeta_storage::{Engine, RowReader, StorageResult, WriteBatch};
+use zonemeta_storage::{BlockReads, Engine, RowReader, StorageResult, WriteBatch};
 
 /// Names one request until it is answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -28,6 +28,8 @@ pub struct RequestRead {
     pub snapshot: Option<Arc<dyn RowReader>>,
     /// The key whose later requests wait for this read.
     pub blocked_key: Option<Position>,
+    /// What an attempt on the worker has lacked. If there are any, `function` may run on the worker once they end.
+    pub block_reads: BlockReads,
     /// May be called again after it has returned an error.
     pub function: RequestReadFunction,
 }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::memory::{EngineFailure, EngineFaults, MemoryFileSystem};
 use zonemeta_storage::{
-    CachedRead, Engine, ExportSpan, KeySpan, RowExport, RowReader, RowStaging, RowTransfer, RowVisitor,
-    ScanEnd, ScanStep, StorageError, StorageResult, WriteBatch,
+    BlockReads, CachedRead, Engine, ExportSpan, KeySpan, RowExport, RowReader, RowStaging, RowTransfer,
+    RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult, WriteBatch,
 };
 
 use crate::random::Random;
@@ -140,23 +140,24 @@ impl Engine for FaultyReader<TieredEngine> {
         self.reader.write(batches)
     }
 
-    fn get_cached(&self, key: &[u8]) -> StorageResult<CachedRead> {
+    fn get_cached(&self, key: &[u8], block_reads: &BlockReads) -> StorageResult<CachedRead> {
         if self.draw_bool(self.get_faults().would_block_probability) {
             return Ok(CachedRead::WouldBlock);
         }
-        self.reader.get_cached(key)
+        self.reader.get_cached(key, block_reads)
     }
 
     fn scan_cached(
         &self,
         start: &[u8],
         end: &[u8],
+        block_reads: &BlockReads,
         visitor: &mut RowVisitor<'_>,
     ) -> StorageResult<Option<ScanEnd>> {
         if self.draw_bool(self.get_faults().would_block_probability) {
             return Ok(None);
         }
-        self.reader.scan_cached(start, end, visitor)
+        self.reader.scan_cached(start, end, block_reads, visitor)
     }
 
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader> {

@@ -7,6 +7,7 @@ use zonemeta_client::Options;
 use zonemeta_liveness::Heartbeat;
 use zonemeta_node::{ConnectionId, Effect, Input, JOIN_INTERVAL, Job, MAX_PEER_FRAME_BYTES, PeerFrame};
 use zonemeta_protocol::{NodeId, Now, Request, RequestBody, ShardRequest, codec};
+use zonemeta_storage::RingTask;
 use zonemeta_storage::{StorageError, StorageResult};
 
 use crate::clients::Caller;
@@ -88,7 +89,20 @@ impl World {
             ThreadEvent::RunWorker(worker) => self.run_worker(node, worker),
             ThreadEvent::FinishLogWrite => self.finish_log_write(node),
             ThreadEvent::RunJob { worker, job } => {
-                let completion = job.run(&*self.get_member(node).engine);
+                let engine = &*self.get_member(node).engine;
+                let result = if job.get_block_reads().is_resumable() {
+                    job.get_block_reads().run_pending_reads();
+                    job.resume(engine)
+                } else {
+                    Ok(job.run(engine))
+                };
+                let completion = match result {
+                    Ok(completion) => completion,
+                    Err(job) => {
+                        self.run_effect(node, worker, Effect::Run(job));
+                        return Ok(());
+                    }
+                };
                 let (input, time) = (Box::new(Input::Completion(completion)), self.draw_wakeup_time());
                 self.schedule_thread_event(node, time, ThreadEvent::DeliverInput { worker, input });
                 Ok(())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{KeySpan, RowTransfer, StorageResult, WriteBatch};
+use crate::{BlockReads, KeySpan, RowTransfer, StorageResult, WriteBatch};
 
 /// The first byte of the keys of the few rows that no peer can repair. The engine keeps a second copy of them.
 pub const LOCAL_ROW_PREFIX: u8 = 0;
@@ -52,7 +52,7 @@ pub trait RowReader: Send + Sync {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CachedRead {
     Ready(Option<Bytes>),
-    /// Only [`RowReader::get`] can answer.
+    /// The answer needs the added [`BlockReads`], or [`RowReader::get`].
     WouldBlock,
 }
 
@@ -63,19 +63,17 @@ pub const MANIFEST_COPY_NAME: &str = "manifest-copy";
 pub trait Engine: RowReader + RowTransfer {
     /// Applies `batches` in order, atomically. Never waits for the disk.
     fn write(&self, batches: &[WriteBatch]) -> StorageResult<()>;
-    /// Never waits for the disk.
-    fn get_cached(&self, key: &[u8]) -> StorageResult<CachedRead>;
+    /// Never waits for the disk. It uses the finished reads of `block_reads`, and adds those that it lacks.
+    fn get_cached(&self, key: &[u8], block_reads: &BlockReads) -> StorageResult<CachedRead>;
     /// Like [`RowReader::scan`], but never waits for the disk and skips few deleted rows. Returns `None`, possibly
-    /// after visiting some rows, if only [`RowReader::scan`] can answer.
+    /// after visiting some rows, if it has added to `block_reads` or only [`RowReader::scan`] can answer.
     fn scan_cached(
         &self,
         start: &[u8],
         end: &[u8],
+        block_reads: &BlockReads,
         visitor: &mut RowVisitor<'_>,
     ) -> StorageResult<Option<ScanEnd>>;
-    /// Starts the device reads that [`Engine::get_cached`] and [`Engine::scan_cached`] have lacked since the previous
-    /// call. It may wait for them.
-    fn start_missed_reads(&self) {}
     /// Returns whether the engine is still loading its rows into memory after a start.
     fn is_warming_cache(&self) -> bool {
         false

@@ -1,4 +1,5 @@
-//! The file system operations that a node needs. All but [`FileReader::try_read_at`] block.
+//! The file system operations that a node needs. All but [`FileReader::try_read_at`] and
+//! [`FileReader::get_ring_descriptor`] block.
 
 use std::io;
 use std::path::Path;
@@ -72,8 +73,10 @@ pub trait FileReader: Send + Sync {
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool;
     /// Starts loading bytes that [`FileReader::read_at`] will soon ask for.
     fn start_read(&self, _offset: u64, _length: usize) {}
-    /// Returns a descriptor for [`crate::read_directly`], if the file can have one.
-    fn open_direct_descriptor(&self) -> Option<std::os::fd::BorrowedFd<'_>> {
+    /// Chooses whether a [`crate::ReadRing`] bypasses the page cache, where the file allows it.
+    fn set_direct_reads(&self, _is_direct: bool) {}
+    /// Returns a descriptor for a [`crate::ReadRing`], if the file keeps one. It stays open as long as the reader.
+    fn get_ring_descriptor(&self) -> Option<std::os::fd::BorrowedFd<'_>> {
         None
     }
 }

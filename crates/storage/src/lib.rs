@@ -1,6 +1,6 @@
 //! The shared log, the I/O scheduler, and the file system and engine traits.
 
-mod direct_reads;
+mod block_reads;
 mod engine;
 mod error;
 mod file_system;
@@ -8,18 +8,20 @@ mod frozen_file_system;
 mod log;
 pub mod memory;
 mod os_file_system;
+mod read_ring;
 mod row_transfer;
 mod scheduler;
 mod spans;
 mod write_batch;
 
-pub use direct_reads::*;
+pub use block_reads::{BlockReads, BlockSource, MAX_EXTENT_BYTES, NonblockingReader};
 pub use engine::*;
 pub use error::*;
 pub use file_system::*;
 pub use frozen_file_system::FrozenFileSystem;
 pub use log::{LogOptions, LogPosition, SharedLog, salvage_log};
 pub use os_file_system::OsFileSystem;
+pub use read_ring::{ReadRing, RingTask};
 pub use row_transfer::*;
 pub use scheduler::{
     DiskEstimator, IoScheduler, PACING_PRESSURE, RepairShare, RepairUsage, Urgency, WriteClass,

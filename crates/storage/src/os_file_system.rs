@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, io};
 
 use linux_raw_sys::general::{__NR_cachestat, cachestat, cachestat_range};
@@ -240,8 +241,9 @@ impl File for OsFile {
 }
 
 struct OsReader {
-    /// Opened on first use.
+    /// Opened when `is_direct` is first set.
     direct_file: OnceLock<Option<OwnedFd>>,
+    is_direct: AtomicBool,
     file: fs::File,
     path: Box<Path>,
 }
@@ -269,7 +271,7 @@ impl FileReader for OsReader {
         is_read
     }
 
-    fn open_direct_descriptor(&self) -> Option<BorrowedFd<'_>> {
+    fn set_direct_reads(&self, is_direct: bool) {
         let open_file = || {
             (read_descriptor_limit() >= MIN_DIRECT_DESCRIPTOR_LIMIT).then_some(())?;
             Some(
@@ -280,7 +282,13 @@ impl FileReader for OsReader {
                     .into(),
             )
         };
-        self.direct_file.get_or_init(open_file).as_ref().map(OwnedFd::as_fd)
+        let is_direct = is_direct && self.direct_file.get_or_init(open_file).is_some();
+        self.is_direct.store(is_direct, Ordering::Release);
+    }
+
+    fn get_ring_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        let direct_file = self.is_direct.load(Ordering::Acquire).then(|| self.direct_file.get()?.as_ref());
+        Some(direct_file.flatten().map_or(self.file.as_fd(), OwnedFd::as_fd))
     }
 
     fn start_read(&self, offset: u64, length: usize) {
@@ -356,7 +364,7 @@ impl OsReader {
         let file = classify_read_error(fs::File::open(path), "open", path)?;
         _ = rustix::fs::fcntl_setfl(&file, OFlags::NOATIME);
         _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
-        Ok(OsReader { direct_file: OnceLock::new(), file, path: path.into() })
+        Ok(OsReader { direct_file: OnceLock::new(), is_direct: false.into(), file, path: path.into() })
     }
 
     fn may_keep_descriptor(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Waits for sockets, for other threads and for a deadline, in one system call.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
@@ -26,6 +26,12 @@ impl Waker {
     /// Each write is an edge, so the counter is never read. It cannot reach its limit of 2^64.
     pub fn wake_poller(&self) {
         rustix::io::write(&self.0, &1u64.to_ne_bytes()).expect("an eventfd accepts an increment of 1");
+    }
+}
+
+impl AsFd for Waker {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
     }
 }
 

@@ -142,7 +142,11 @@ impl Harness {
     }
 
     fn get_value(&self) -> StorageResult<Option<Bytes>> {
-        match if self.is_blocking { CachedRead::WouldBlock } else { self.engine.get_cached(&self.key)? } {
+        match if self.is_blocking {
+            CachedRead::WouldBlock
+        } else {
+            self.engine.get_cached(&self.key, &Default::default())?
+        } {
             CachedRead::Ready(value) => Ok(value),
             CachedRead::WouldBlock => self.engine.get(&self.key),
         }

@@ -55,7 +55,7 @@ impl MergePart {
     ) -> StorageResult<Vec<MergePart>> {
         let candidate = self.clip_part(self.range.get_bounds().intersect(request.range.get_bounds()));
         let mut ranges = Vec::<KeyRange>::new();
-        for range in candidate.find_deleted_ranges(request.source.as_deref(), options, pacer)? {
+        for range in candidate.find_deleted_ranges(request.source.as_ref(), options, pacer)? {
             // Leaving a few live rows in a partition of their own would cost every scan a seek in each run.
             let estimate_bytes = |bounds: Bounds<'_>| sum_run_bytes(&self.clip_part(bounds).inputs);
             let max_gap_bytes =
@@ -82,7 +82,7 @@ impl MergePart {
     /// Reading starts at this part's start, and after live rows at the next tombstone of `source`.
     fn find_deleted_ranges(
         &self,
-        source: Option<&Table>,
+        source: Option<&Arc<Table>>,
         options: &EngineOptions,
         pacer: &mut MergePacer<'_, '_>,
     ) -> StorageResult<Vec<KeyRange>> {

@@ -3,9 +3,10 @@
 use std::cell::Cell;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use smallvec::SmallVec;
-use zonemeta_storage::StorageResult;
+use zonemeta_storage::{BlockReads, MAX_EXTENT_BYTES, StorageResult};
 
 use super::block::{join_block, read_block, slice_value, split_block};
 use super::entries::{Entry, MalformedError, search_entries};
@@ -30,14 +31,14 @@ const TRUNCATED_VALUE_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Copy)]
 pub enum Access<'a> {
-    /// Unless it `may_block`, a read that needs the disk fails with [`io::ErrorKind::WouldBlock`].
-    Scan { caches: &'a Caches, may_block: bool },
+    /// With `block_reads`, a read that needs the disk is added to them, and fails with [`io::ErrorKind::WouldBlock`].
+    Scan { caches: &'a Caches, block_reads: Option<&'a BlockReads> },
     /// Counts the bytes that the page cache lacked, and decodes change sequences.
     Merge { missed_bytes: &'a Cell<usize> },
 }
 
 pub struct TableCursor<'a> {
-    table: &'a Table,
+    table: &'a Arc<Table>,
     end: Option<&'a [u8]>,
     access: Access<'a>,
     /// The blocks entered since the last seek.
@@ -59,7 +60,7 @@ pub struct TableCursor<'a> {
 }
 
 impl<'a> TableCursor<'a> {
-    pub fn new(table: &'a Table, end: Option<&'a [u8]>, access: Access<'a>) -> TableCursor<'a> {
+    pub fn new(table: &'a Arc<Table>, end: Option<&'a [u8]>, access: Access<'a>) -> TableCursor<'a> {
         TableCursor {
             table,
             end,
@@ -140,7 +141,10 @@ impl<'a> TableCursor<'a> {
                 (offset, chunk)
             }
             previous => {
-                let size_bytes = 4 * previous.map_or(extent.len(), |(_, chunk)| chunk.len());
+                let size_bytes = match self.access {
+                    Access::Scan { block_reads: Some(_), .. } => MAX_EXTENT_BYTES,
+                    _ => 4 * previous.map_or(extent.len(), |(_, chunk)| chunk.len()),
+                };
                 let last_block_index = self.get_end_block_index().saturating_sub(1);
                 let end = self
                     .table
@@ -159,12 +163,12 @@ impl<'a> TableCursor<'a> {
     fn read_bytes(&self, extent: Range<usize>) -> io::Result<SharedSlice> {
         SharedSlice::create_with(extent.len(), |buffer| {
             match self.access {
-                Access::Scan { may_block: true, .. } => {}
-                _ if self.table.reader.try_read_at(extent.start as u64, buffer) => return Ok(()),
-                Access::Scan { caches, .. } => {
-                    caches.missed_reads.record_scan_miss(&self.table.reader, extent);
-                    return Err(io::ErrorKind::WouldBlock.into());
+                Access::Scan { block_reads: None, .. } => {}
+                Access::Scan { block_reads: Some(reads), .. } => {
+                    let is_read = self.table.try_read_bytes(reads, extent.start, buffer);
+                    return if is_read { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) };
                 }
+                _ if self.table.reader.try_read_at(extent.start as u64, buffer) => return Ok(()),
                 Access::Merge { missed_bytes } => missed_bytes.set(missed_bytes.get() + buffer.len()),
             }
             self.table.reader.read_at(extent.start as u64, buffer)

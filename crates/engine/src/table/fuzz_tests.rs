@@ -51,15 +51,15 @@ fn mutate_file(table: &Table, contents: &mut [u8], random: &mut SmallRng) -> Tab
     descriptor
 }
 
-fn read_table(table: &Table, random: &mut SmallRng) -> StorageResult<()> {
+fn read_table(table: &Arc<Table>, random: &mut SmallRng) -> StorageResult<()> {
     let caches = Caches::new(1 << 16);
     let [start, end] = [(); 2].map(|()| random.random_range(0..ROW_COUNT).to_be_bytes());
     table.estimate_size_bytes(Bounds::new(&start, &end));
     table.find_middle_key(Bounds::new(&start, &end));
-    table.find_value(&start, 0, &caches, true)?;
+    table.find_value(&start, 0, &caches, None)?;
     let missed_bytes = &std::cell::Cell::new(0);
     let access = if random.random() {
-        Access::Scan { caches: &caches, may_block: true }
+        Access::Scan { caches: &caches, block_reads: None }
     } else {
         Access::Merge { missed_bytes }
     };
@@ -83,8 +83,8 @@ fn survive_mutated_tables_with_valid_checksums() {
         let (fs, mut descriptor) = (fs.copy_image(), table.descriptor);
         let mutate = |contents: &mut Vec<u8>| descriptor = mutate_file(&table, contents, random);
         fs.damage_file(&get_table_path(directory, table.get_id()), mutate).unwrap();
-        let result =
-            Table::open(&fs, directory, descriptor, None, 0).and_then(|table| read_table(&table, random));
+        let result = Table::open(&fs, directory, descriptor, None, 0)
+            .and_then(|table| read_table(&Arc::new(table), random));
         assert!(matches!(result, Ok(()) | Err(StorageError::DamagedRows(_))), "{result:?}");
         error_count += usize::from(result.is_err());
     }

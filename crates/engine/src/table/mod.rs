@@ -26,7 +26,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
-use zonemeta_storage::{FileReader, FileSystem, StorageResult};
+use zonemeta_storage::{BlockReads, BlockSource, FileReader, FileSystem, StorageResult};
 
 use self::block::{compute_checksum, read_block, slice_value};
 pub use self::chunk::ChunkBuilder;
@@ -255,18 +255,28 @@ impl Table {
         (bounds.start < &key[..] && bounds.ends_after(&key)).then_some(key)
     }
 
-    /// The caller has checked the filter.
+    /// Fills `buffer` without waiting for the disk, or else adds its extent to `block_reads` and returns false.
+    fn try_read_bytes(self: &Arc<Self>, block_reads: &BlockReads, offset: usize, buffer: &mut [u8]) -> bool {
+        let is_read =
+            block_reads.copy_bytes(&**self, offset, buffer) || self.reader.try_read_at(offset as u64, buffer);
+        if !is_read {
+            block_reads.add_read(self.clone(), offset..offset + buffer.len());
+        }
+        is_read
+    }
+
+    /// The caller has checked the filter. It may wait for the disk if `block_reads` is `None`.
     pub fn find_value(
-        &self,
+        self: &Arc<Self>,
         key: &[u8],
         hash: u64,
         caches: &Caches,
-        may_block: bool,
+        block_reads: Option<&BlockReads>,
     ) -> StorageResult<TableRead> {
         if let Some(value) = caches.get_value(self.get_id(), hash, key) {
             return Ok(TableRead::Found(Some(value)));
         }
-        self.read_value(key, hash, caches, may_block).or_else(|error| {
+        self.read_value(key, hash, caches, block_reads).or_else(|error| {
             // The first and the last block are also searched for keys outside the table.
             let is_outside = self.find_blocks(Bounds::new(key, &[key, &[0]].concat())).is_empty();
             if is_outside { Ok(TableRead::Absent) } else { Err(error) }
@@ -274,11 +284,11 @@ impl Table {
     }
 
     fn read_value(
-        &self,
+        self: &Arc<Self>,
         key: &[u8],
         hash: u64,
         caches: &Caches,
-        may_block: bool,
+        block_reads: Option<&BlockReads>,
     ) -> StorageResult<TableRead> {
         thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::default());
         let block_index = self.index.find_block(key);
@@ -290,12 +300,11 @@ impl Table {
                 if extent.len() > MAX_RETAINED_BUFFER_BYTES { &mut large_buffer } else { retained_buffer };
             buffer.resize(buffer.len().max(extent.len()), 0);
             let stored = &mut buffer[..extent.len()];
-            if may_block {
-                let result = caches.missed_reads.read_at(&self.reader, extent.start, stored);
-                result.map_err(|error| self.classify_read_error(block_index, error))?;
-            } else if !self.reader.try_read_at(extent.start as u64, stored) {
-                caches.missed_reads.record_lookup_miss(&self.reader, extent);
-                return Ok(TableRead::WouldBlock);
+            match block_reads {
+                Some(reads) if self.try_read_bytes(reads, extent.start, stored) => {}
+                Some(_) => return Ok(TableRead::WouldBlock),
+                None => (self.reader.read_at(extent.start as u64, stored))
+                    .map_err(|error| self.classify_read_error(block_index, error))?,
             }
             let insert_row = |value: &[u8]| {
                 caches.insert_row(self.get_id(), hash, key, value);
@@ -306,6 +315,13 @@ impl Table {
             })
             .map_err(|MalformedError| self.record_damage(block_index))
         })
+    }
+}
+
+/// The store removes no table that is referenced, so no worker closes a file.
+impl BlockSource for Table {
+    fn get_reader(&self) -> &dyn FileReader {
+        Table::get_reader(self)
     }
 }
 

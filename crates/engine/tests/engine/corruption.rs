@@ -69,7 +69,7 @@ fn repair_spans(engine: &TieredEngine, source: &dyn RowReader) {
 /// Every lookup must be right, or fail inside a listed span. Returns the number that failed.
 fn count_damaged_rows(engine: &TieredEngine) -> usize {
     let is_damaged = |&key: &u8| {
-        let result = engine.get_cached(&[key]).and_then(|read| match read {
+        let result = engine.get_cached(&[key], &Default::default()).and_then(|read| match read {
             CachedRead::Ready(value) => Ok(value),
             CachedRead::WouldBlock => engine.get(&[key]),
         });

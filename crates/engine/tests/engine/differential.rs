@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::memory::{MemoryEngine, MemoryFileSystem};
-use zonemeta_storage::{CachedRead, Engine, RowReader, ScanStep, StorageResult};
+use zonemeta_storage::{BlockReads, Engine, NonblockingReader, RowReader, ScanStep, StorageResult};
 
 use crate::support::{
     DIRECTORY, ENCODED_SLASH, Traffic, finish_background_work, list_rows, open_engine, run_seeds,
@@ -27,6 +27,19 @@ fn create_snapshots(engine: &Arc<TieredEngine>, model: &Arc<MemoryEngine>) -> [A
     [engine.clone().create_snapshot(), model.clone().create_snapshot()]
 }
 
+/// Repeats `read` as a worker does. Returns `None` if it needs the read pool.
+fn resume_read<T>(engine: &dyn Engine, read: impl Fn(&dyn RowReader) -> StorageResult<T>) -> Option<T> {
+    let block_reads = &BlockReads::default();
+    loop {
+        match read(&NonblockingReader { engine, block_reads }) {
+            Ok(output) => return Some(output),
+            Err(_) if block_reads.is_resumable() => block_reads.run_pending_reads(),
+            Err(_) => return None,
+        }
+        assert!(block_reads.start_round(), "a block read has failed");
+    }
+}
+
 impl Comparison<'_> {
     fn run_steps(&mut self, step_count: usize) {
         for _ in 0..step_count {
@@ -44,17 +57,18 @@ impl Comparison<'_> {
 
     fn compare_reads(&mut self) {
         let key = self.traffic.generate_key(self.random);
-        if let CachedRead::Ready(value) = self.engine.get_cached(&key).unwrap() {
-            assert_eq!(value, self.model.get(&key).unwrap(), "key {key:?}");
-        }
+        let value = resume_read(&*self.engine, |reader| reader.get(&key));
+        assert!(value.is_none_or(|value| value == self.model.get(&key).unwrap()), "key {key:?}");
         let end = [&key[..key.len() / 2], &[ENCODED_SLASH + 1]].concat();
         let [actual, expected] = [&*self.engine as &dyn Engine, &*self.model].map(|engine| {
-            let mut rows = Vec::new();
-            let scan_end = engine.scan_cached(&key, &end, &mut |key, value| {
-                rows.push([key.to_vec(), value.to_vec()]);
-                ScanStep::Continue
-            });
-            scan_end.unwrap().map(|scan_end| (rows, scan_end))
+            resume_read(engine, |reader| {
+                let mut rows = Vec::new();
+                let scan_end = reader.scan(&key, &end, &mut |key, value| {
+                    rows.push([key.to_vec(), value.to_vec()]);
+                    ScanStep::Continue
+                })?;
+                Ok((rows, scan_end))
+            })
         });
         assert!(actual.is_none() || actual == expected, "scan of {key:?}..{end:?}");
         self.traffic.compare_readers(&*self.engine, &*self.model, self.random);
@@ -106,6 +120,33 @@ fn match_memory_engine_across_background_work_snapshots_and_restarts() {
             fs.simulate_power_loss();
         }
     });
+}
+
+/// The file system misses half of all nonblocking reads, and the engine's caches hold a few blocks.
+#[test]
+fn finish_every_short_read_of_small_rows_without_blocking() {
+    let options = EngineOptions { block_bytes: 4000, ..EngineOptions::create_for_tests(7) };
+    let engine = TieredEngine::open(Arc::new(MemoryFileSystem::new(1)), DIRECTORY.as_ref(), options).unwrap();
+    for run_index in 0..4_u32 {
+        let mut builder = zonemeta_storage::WriteBatchBuilder::default();
+        for key in (run_index..2000).step_by(4).map(u32::to_be_bytes) {
+            builder.put_row(&key, &key.repeat(25));
+        }
+        engine.write(&[builder.take_batch()]).and_then(|()| engine.flush()).unwrap();
+    }
+    for index in 0..1980_u32 {
+        let [start, end] = [index, index + 20].map(u32::to_be_bytes);
+        assert_eq!(resume_read(&engine, |reader| reader.get(&start)), Some(Some(start.repeat(25).into())));
+        let row_count = resume_read(&engine, |reader| {
+            let mut row_count = 0;
+            let scan_end = reader.scan(&start, &end, &mut |key, value| {
+                row_count += usize::from(value == key.repeat(25));
+                ScanStep::Continue
+            });
+            scan_end.map(|_| row_count)
+        });
+        assert_eq!(row_count, Some(20), "index={index}");
+    }
 }
 
 /// Cursors and the block cache truncate blocks above 64 KiB.

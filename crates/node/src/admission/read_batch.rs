@@ -1,6 +1,6 @@
 //! Collects a worker's read jobs while the processor is short of capacity.
 //!
-//! A batch costs two thread wakeups and one interrupt of the device, which together take as long as ten of its reads
+//! A batch costs a system call, a wakeup and one interrupt of the device, which together take as long as several of its reads
 //! (journal/uncached-reads.md).
 
 use std::time::Duration;

@@ -55,11 +55,7 @@ impl Service {
                 continue;
             }
             let permit = effect_buffer.start_read_job(now, flow);
-            effect_buffer.read_batch.add_job(Job::new(true, move |engine| {
-                let mut result = job.run_with_limit(engine)?;
-                *result.find_permit_mut().expect("the result of a read has a permit") = Some(permit);
-                Ok(result)
-            }));
+            effect_buffer.read_batch.add_job(Job::from_request(job, permit));
         }
     }
 }

@@ -71,6 +71,7 @@ pub(crate) fn run_member(
     handshakes.spawn(sample_core_speed(workers[0].get_speed_estimator()));
     let services = WorkerServices {
         handshakes: handshakes.handle().clone(),
+        engine: engine.clone(),
         read_pool: JobPool::start(true, READ_THREADS_PER_WORKER * worker_count, &host, &engine)?,
         background_pool: JobPool::start(
             false,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use zonemeta_node::{Input, Job};
-use zonemeta_storage::Engine;
+use zonemeta_storage::{Engine, RingTask};
 
 use crate::host::Host;
 use crate::lifecycle::process::spawn_thread;
@@ -37,7 +37,7 @@ impl JobPool {
                 loop {
                     let (worker_index, jobs) = queue.take_item();
                     if is_foreground {
-                        monitor.time_read(&host.process.scheduler, || engine.start_missed_reads());
+                        jobs.iter().for_each(|job| job.get_block_reads().prefetch_pending_reads());
                     }
                     let run_job = |job: Job| match is_foreground {
                         true => monitor.time_read(&host.process.scheduler, || job.run(&*engine)),

@@ -31,6 +31,14 @@ impl ReadMonitor {
     }
 }
 
+/// Reports a read that has been on the device since `started_at`.
+pub(crate) fn report_unfinished_read(scheduler: &SharedScheduler, started_at: Instant) {
+    let latency = started_at.elapsed();
+    if latency >= MIN_REPORTED_LATENCY {
+        scheduler.update_scheduler(|scheduler, now| scheduler.record_read(now, latency));
+    }
+}
+
 /// Returns how many blocks the calling thread has read from devices.
 fn count_input_blocks() -> libc::c_long {
     let mut usage = MaybeUninit::<libc::rusage>::zeroed();

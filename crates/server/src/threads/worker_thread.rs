@@ -7,9 +7,9 @@ use crossbeam_channel::Sender;
 use tokio::runtime::Handle;
 use zonemeta_client::{Client, Options};
 use zonemeta_liveness::WorkerReport;
-use zonemeta_node::{Effect, Input, Job, Worker};
+use zonemeta_node::{Effect, Input, Worker};
 use zonemeta_protocol::{ControlRequest, MonotonicTime, Now, Operation, PlacementRequest, ShardRequest};
-use zonemeta_storage::StorageResult;
+use zonemeta_storage::{Engine, StorageResult};
 use zonemeta_transport::{read_clocks, read_monotonic_clock};
 
 use crate::host::Host;
@@ -18,6 +18,7 @@ use crate::network::event_loop::EventLoop;
 use crate::system::runnable_clock::RunnableClock;
 use crate::threads::job_pool::JobPool;
 use crate::threads::log_thread::LogCommand;
+use crate::threads::request_reads::RequestReads;
 use crate::threads::work_queue::WorkQueue;
 
 /// The clocks are read once for this many inputs.
@@ -30,6 +31,7 @@ pub(crate) struct WorkerServices {
     pub terminator: Arc<Terminator>,
     pub log: Arc<WorkQueue<LogCommand>>,
     pub reports: Sender<WorkerReport>,
+    pub engine: Arc<dyn Engine>,
     pub read_pool: JobPool,
     pub background_pool: JobPool,
     pub client: Client,
@@ -42,7 +44,7 @@ pub(crate) struct WorkerDriver {
     worker_index: usize,
     services: WorkerServices,
     event_loop: EventLoop,
-    read_jobs: Vec<Job>,
+    reads: RequestReads,
     runnable_clock: RunnableClock,
 }
 
@@ -55,10 +57,15 @@ impl WorkerDriver {
     ) -> std::io::Result<WorkerDriver> {
         Ok(WorkerDriver {
             event_loop: EventLoop::new(services.host.clone(), worker_index, services.handshakes.clone())?,
+            reads: RequestReads::new(
+                services.host.clone(),
+                worker_index,
+                services.engine.clone(),
+                services.read_pool.clone(),
+            ),
             worker,
             worker_index,
             services,
-            read_jobs: Vec::new(),
             runnable_clock: RunnableClock::open(),
         })
     }
@@ -77,6 +84,7 @@ impl WorkerDriver {
                 false => self.worker.get_deadline(),
             };
             self.event_loop.receive_inputs(deadline, &mut inputs)?;
+            self.reads.collect_completions(&mut inputs);
             self.handle_inputs(&mut inputs)?;
             self.worker.collect_effects(read_clocks(), &mut effects)?;
             self.services.host.inboxes[self.worker_index]
@@ -99,7 +107,7 @@ impl WorkerDriver {
     fn dispatch_effects(&mut self, effects: &mut Vec<Effect>) {
         self.services.terminator.park_if_stopping();
         effects.drain(..).for_each(|effect| self.dispatch_effect(effect));
-        self.services.read_pool.submit_jobs(self.worker_index, self.read_jobs.drain(..));
+        self.reads.submit_jobs();
         self.event_loop.write_outputs();
     }
 
@@ -116,7 +124,7 @@ impl WorkerDriver {
             }
             Effect::ReleaseLog { sequence } => send_to_log(LogCommand::Release { worker_index, sequence }),
             Effect::Run(job) if job.is_long_read() => services.read_pool.submit_jobs(worker_index, [job]),
-            Effect::Run(job) if job.is_foreground() => self.read_jobs.push(job),
+            Effect::Run(job) if job.is_foreground() => self.reads.queue_job(job, false),
             Effect::Run(job) => services.background_pool.submit_jobs(worker_index, [job]),
             Effect::Forward { worker_index, input } => {
                 services.host.inboxes[worker_index].push_completions([input])

@@ -11,8 +11,8 @@ use rand::{RngExt, SeedableRng};
 
 use super::row_transfer::TransferState;
 use crate::{
-    CachedRead, Engine, KeySpan, RowChange, RowReader, RowVisitor, ScanEnd, ScanStep, StorageError,
-    StorageResult, WriteBatch, subtract_spans,
+    BlockReads, CachedRead, Engine, KeySpan, RowChange, RowReader, RowVisitor, ScanEnd, ScanStep,
+    StorageError, StorageResult, WriteBatch, subtract_spans,
 };
 
 pub(super) type Rows = BTreeMap<Bytes, Bytes>;
@@ -245,7 +245,7 @@ impl Engine for MemoryEngine {
         Ok(())
     }
 
-    fn get_cached(&self, key: &[u8]) -> StorageResult<CachedRead> {
+    fn get_cached(&self, key: &[u8], _: &BlockReads) -> StorageResult<CachedRead> {
         let state = &mut *self.lock_state();
         if state.random.random_bool(state.faults.would_block_probability) || !state.damaged_spans.is_empty() {
             return Ok(CachedRead::WouldBlock);
@@ -257,9 +257,10 @@ impl Engine for MemoryEngine {
         &self,
         start: &[u8],
         end: &[u8],
+        block_reads: &BlockReads,
         visitor: &mut RowVisitor<'_>,
     ) -> StorageResult<Option<ScanEnd>> {
-        let would_block = self.get_cached(start)? == CachedRead::WouldBlock;
+        let would_block = self.get_cached(start, block_reads)? == CachedRead::WouldBlock;
         (!would_block).then(|| self.scan(start, end, visitor)).transpose()
     }
 
