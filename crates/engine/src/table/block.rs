@@ -7,9 +7,11 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ops::Range;
 
+use bytes::Bytes;
+
 use super::MAX_RETAINED_BUFFER_BYTES;
-use super::entries::{Entry, MalformedError, encode_entry};
-use super::packing::{BlockPacker, unpack_block};
+use super::entries::{Entry, MalformedError, encode_entry, search_entries};
+use super::packing::{BlockPacker, search_packed_block, unpack_block};
 use super::sequences::{SEQUENCES_FLAG, append_trailer, split_trailer};
 use crate::shared_slice::SharedSlice;
 
@@ -170,14 +172,40 @@ pub fn read_block<T>(
     stored: &[u8],
     read: impl FnOnce(&[u8], &[u8]) -> Result<T, MalformedError>,
 ) -> Result<T, MalformedError> {
+    let (encoding, body, _) = split_trailer(verify_checksum(table_id, offset, stored)?)?;
+    decode_block(encoding, body, read)
+}
+
+/// Verifies a stored block, and finds the row of `key`. Its value is `None` for a tombstone.
+pub fn search_block(
+    table_id: u64,
+    offset: u64,
+    stored: &[u8],
+    key: &[u8],
+) -> Result<Option<Option<Bytes>>, MalformedError> {
+    thread_local!(static SUFFIX: RefCell<Vec<u8>> = RefCell::default());
+    let (encoding, body, _) = split_trailer(verify_checksum(table_id, offset, stored)?)?;
+    if encoding == PACKED_ENCODING {
+        return SUFFIX.with_borrow_mut(|suffix| search_packed_block(body, key, suffix));
+    }
+    decode_block(encoding, body, |list, values| {
+        let result = search_entries(list, key)?;
+        let entry = result.entry.filter(|_| result.is_equal);
+        entry.map(|entry| Ok(slice_value(values, &entry)?.map(Bytes::copy_from_slice))).transpose()
+    })
+}
+
+fn decode_block<T>(
+    encoding: u8,
+    body: &[u8],
+    read: impl FnOnce(&[u8], &[u8]) -> Result<T, MalformedError>,
+) -> Result<T, MalformedError> {
     thread_local!(static BUFFERS: RefCell<[Vec<u8>; 2]> = RefCell::default());
-    match split_trailer(verify_checksum(table_id, offset, stored)?)? {
-        (PLAIN_ENCODING, plain, _) => split_block(plain).and_then(|(list, values)| read(list, values)),
-        (LZ4_ENCODING, compressed, _) => {
-            split_block(&decompress_block(compressed)?).and_then(|(list, values)| read(list, values))
-        }
-        (PACKED_ENCODING, packed, _) => BUFFERS.with_borrow_mut(|[list, values]| {
-            let result = unpack_block(packed, list, values).and_then(|()| read(list, values));
+    match encoding {
+        PLAIN_ENCODING => split_block(body).and_then(|(list, values)| read(list, values)),
+        LZ4_ENCODING => split_block(&decompress_block(body)?).and_then(|(list, values)| read(list, values)),
+        PACKED_ENCODING => BUFFERS.with_borrow_mut(|[list, values]| {
+            let result = unpack_block(body, list, values).and_then(|()| read(list, values));
             for buffer in [list, values] {
                 buffer.clear();
                 buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);

@@ -3,6 +3,7 @@
 //! An entry is three varints and a suffix: the bytes shared with the previous key, the suffix's length, and a
 //! tag, which is 0 for a tombstone and otherwise the size plus one. The sizes add up to offsets.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use crate::keys::count_common_bytes;
@@ -104,23 +105,42 @@ pub struct SearchResult {
     pub is_equal: bool,
 }
 
-/// Finds `key` without reconstructing any key of `list`.
+/// Compares consecutive entries with a key, without reconstructing theirs.
+pub struct KeySearch<'a> {
+    key: &'a [u8],
+    /// The previous entry is below `key`, and shares exactly this many bytes with it.
+    matched_length: usize,
+}
+
+impl KeySearch<'_> {
+    pub fn new(key: &[u8]) -> KeySearch<'_> {
+        KeySearch { key, matched_length: 0 }
+    }
+
+    /// The search ends at the first entry that is not below the key.
+    #[inline(always)]
+    pub fn compare_entry<'a>(
+        &mut self,
+        shared_length: usize,
+        get_suffix: impl FnOnce() -> &'a [u8],
+    ) -> Ordering {
+        if shared_length != self.matched_length {
+            return self.matched_length.cmp(&shared_length);
+        }
+        let (suffix, remainder) = (get_suffix(), &self.key[self.matched_length..]);
+        let common_length = count_common_bytes(suffix, remainder);
+        self.matched_length += common_length;
+        suffix.get(common_length).cmp(&remainder.get(common_length))
+    }
+}
+
 #[inline]
 pub fn search_entries(list: &[u8], key: &[u8]) -> Result<SearchResult, MalformedError> {
-    // The previous entry is below `key`, and shares exactly `matched_length` bytes with it.
-    let (mut previous, mut matched_length, mut lower_count) = (Entry::default(), 0, 0);
+    let (mut previous, mut search, mut lower_count) = (Entry::default(), KeySearch::new(key), 0);
     while let Some(entry) = previous.decode_next(list)? {
-        if entry.shared_length < matched_length {
-            return Ok(SearchResult { lower_count, entry: Some(entry), is_equal: false });
-        }
-        if entry.shared_length == matched_length {
-            let (suffix, remainder) = (&list[entry.suffix.clone()], &key[matched_length..]);
-            let common_length = count_common_bytes(suffix, remainder);
-            let ordering = suffix.get(common_length).cmp(&remainder.get(common_length));
-            if ordering.is_ge() {
-                return Ok(SearchResult { lower_count, entry: Some(entry), is_equal: ordering.is_eq() });
-            }
-            matched_length += common_length;
+        let ordering = search.compare_entry(entry.shared_length, || &list[entry.suffix.clone()]);
+        if ordering.is_ge() {
+            return Ok(SearchResult { lower_count, entry: Some(entry), is_equal: ordering.is_eq() });
         }
         previous = entry;
         lower_count += 1;

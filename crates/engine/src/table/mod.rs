@@ -28,12 +28,12 @@ use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
 use zonemeta_storage::{BlockReads, BlockSource, FileReader, FileSystem, StorageResult};
 
-use self::block::{compute_checksum, read_block, slice_value};
+use self::block::{compute_checksum, search_block};
 pub use self::chunk::ChunkBuilder;
 pub use self::cursor::{Access, TableCursor};
 use self::damage::is_damage;
 pub use self::damage::{read_extent, tolerate_missing_file};
-use self::entries::{MalformedError, search_entries};
+use self::entries::MalformedError;
 use self::index::BlockIndex;
 pub use self::writer::TableWriter;
 use crate::cache::Caches;
@@ -306,14 +306,12 @@ impl Table {
                 None => (self.reader.read_at(extent.start as u64, stored))
                     .map_err(|error| self.classify_read_error(block_index, error))?,
             }
-            let insert_row = |value: &[u8]| {
+            let row = search_block(self.get_id(), extent.start as u64, stored, key)
+                .map_err(|MalformedError| self.record_damage(block_index))?;
+            if let Some(Some(value)) = &row {
                 caches.insert_row(self.get_id(), hash, key, value);
-                Bytes::copy_from_slice(value)
-            };
-            read_block(self.get_id(), extent.start as u64, stored, |list, values| {
-                search_block(list, values, key, insert_row)
-            })
-            .map_err(|MalformedError| self.record_damage(block_index))
+            }
+            Ok(row.map_or(TableRead::Absent, TableRead::Found))
         })
     }
 }
@@ -322,18 +320,5 @@ impl Table {
 impl BlockSource for Table {
     fn get_reader(&self) -> &dyn FileReader {
         Table::get_reader(self)
-    }
-}
-
-fn search_block(
-    list: &[u8],
-    values: &[u8],
-    key: &[u8],
-    copy_value: impl Fn(&[u8]) -> Bytes,
-) -> Result<TableRead, MalformedError> {
-    let result = search_entries(list, key)?;
-    match result.entry.filter(|_| result.is_equal) {
-        Some(entry) => Ok(TableRead::Found(slice_value(values, &entry)?.map(copy_value))),
-        None => Ok(TableRead::Absent),
     }
 }

@@ -9,10 +9,11 @@
 //! | Fields | Per row, each of [`Fields`] minus its minimum, in the header's number of bits |
 //! | Rows | Per row, the start of its key's suffix, the digit pairs of the remainder, and the end of its value |
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{codec, declare_stored_types};
 
-use super::entries::{Entry, MalformedError, encode_entry_header};
+use super::entries::{Entry, KeySearch, MalformedError, encode_entry_header};
 use crate::keys::count_common_bytes;
 
 const DIGIT_COUNT: usize = 16;
@@ -168,35 +169,108 @@ impl BlockPacker {
     }
 }
 
-/// Appends the key list and the values of the plain block to `list` and `values`.
-pub fn unpack_block(packed: &[u8], list: &mut Vec<u8>, values: &mut Vec<u8>) -> Result<(), MalformedError> {
+struct PackedRow<'a> {
+    header: &'a Header<'a>,
+    shared_length: usize,
+    literal: &'a [u8],
+    digit_pairs: &'a [u8],
+    /// `None` for a tombstone.
+    value_length: Option<usize>,
+    /// The bytes shared with the previous value. The caller verifies that it has so many.
+    repeated_length: usize,
+    value_end: &'a [u8],
+}
+
+impl PackedRow<'_> {
+    fn get_suffix_length(&self) -> usize {
+        self.literal.len() + 2 * self.digit_pairs.len() + self.header.ending.len()
+    }
+
+    #[inline]
+    fn append_suffix(&self, output: &mut Vec<u8>) {
+        let digits = &self.header.digits;
+        let decode_pair = |pair: &u8| [digits[usize::from(pair & 15)], digits[usize::from(pair >> 4)]];
+        output.extend_from_slice(self.literal);
+        output.extend(self.digit_pairs.iter().flat_map(decode_pair));
+        output.extend_from_slice(self.header.ending);
+    }
+}
+
+/// Calls `visit` with each row until it returns a result.
+#[inline(always)]
+fn visit_rows<T>(
+    packed: &[u8],
+    mut visit: impl FnMut(PackedRow<'_>) -> Result<Option<T>, MalformedError>,
+) -> Result<Option<T>, MalformedError> {
     let (header, fields) = codec::decode_prefix::<Header<'_>>(packed).map_err(|_| MalformedError)?;
     let rows = header.is_within_limits().then(|| fields.get(header.count_field_bytes()..));
     let mut rows = rows.flatten().ok_or(MalformedError)?;
     let mut take_bytes =
         |length: Option<usize>| length.and_then(|length| rows.split_off(..length)).ok_or(MalformedError);
-    let (row_bits, mut previous_start) = (header.count_row_bits(), values.len());
+    let row_bits = header.count_row_bits();
     for row_index in 0..header.row_count {
         let [shared_length, key_length, pair_count, tag, repeated_length] =
             header.read_fields(fields, row_index * row_bits);
-        let literal =
-            take_bytes(key_length.checked_sub(shared_length + 2 * pair_count + header.ending.len()))?;
-        encode_entry_header(list, shared_length, key_length - shared_length, tag.checked_sub(1));
-        list.extend_from_slice(literal);
-        let pairs = take_bytes(Some(pair_count))?.iter();
-        list.extend(
-            pairs.flat_map(|pair| [pair & 15, pair >> 4].map(|value| header.digits[usize::from(value)])),
-        );
-        list.extend_from_slice(header.ending);
+        let row = PackedRow {
+            header: &header,
+            shared_length,
+            literal: take_bytes(
+                key_length.checked_sub(shared_length + 2 * pair_count + header.ending.len()),
+            )?,
+            digit_pairs: take_bytes(Some(pair_count))?,
+            value_length: tag.checked_sub(1),
+            repeated_length,
+            value_end: take_bytes(tag.saturating_sub(1).checked_sub(repeated_length))?,
+        };
+        if let Some(result) = visit(row)? {
+            return Ok(Some(result));
+        }
+    }
+    Ok(None)
+}
+
+/// Appends the key list and the values of the plain block to `list` and `values`.
+pub fn unpack_block(packed: &[u8], list: &mut Vec<u8>, values: &mut Vec<u8>) -> Result<(), MalformedError> {
+    let mut previous_start = values.len();
+    visit_rows::<()>(packed, |row| {
+        encode_entry_header(list, row.shared_length, row.get_suffix_length(), row.value_length);
+        row.append_suffix(list);
         let start = values.len();
-        if repeated_length > MAX_REPEATED_BYTES.min(start - previous_start) {
+        if row.repeated_length > MAX_REPEATED_BYTES.min(start - previous_start) {
             return Err(MalformedError);
         }
-        values.extend_from_within(previous_start..previous_start + repeated_length);
-        values.extend_from_slice(take_bytes(tag.saturating_sub(1).checked_sub(repeated_length))?);
+        values.extend_from_within(previous_start..previous_start + row.repeated_length);
+        values.extend_from_slice(row.value_end);
         previous_start = start;
-    }
-    Ok(())
+        Ok(None)
+    })
+    .map(drop)
+}
+
+/// Finds the row of `key`, and decodes only the keys that it must compare. Its value is `None` for a tombstone.
+pub fn search_packed_block(
+    packed: &[u8],
+    key: &[u8],
+    suffix: &mut Vec<u8>,
+) -> Result<Option<Option<Bytes>>, MalformedError> {
+    let (mut search, mut value_start, mut start_length) = (KeySearch::new(key), [0; MAX_REPEATED_BYTES], 0);
+    let result = visit_rows(packed, |row| {
+        let repeated = value_start[..start_length].get(..row.repeated_length).ok_or(MalformedError)?;
+        let ordering = search.compare_entry(row.shared_length, || {
+            suffix.clear();
+            row.append_suffix(suffix);
+            &suffix[..]
+        });
+        if ordering.is_ge() {
+            let build_value = |_| Bytes::from([repeated, row.value_end].concat());
+            return Ok(Some(ordering.is_eq().then(|| row.value_length.map(build_value))));
+        }
+        start_length = MAX_REPEATED_BYTES.min(row.repeated_length + row.value_end.len());
+        value_start[row.repeated_length..start_length]
+            .copy_from_slice(&row.value_end[..start_length - row.repeated_length]);
+        Ok(None)
+    });
+    result.map(Option::flatten)
 }
 
 #[cfg(test)]
@@ -209,7 +283,7 @@ mod tests {
     use super::*;
     use crate::table::entries::encode_entry;
 
-    /// Returns the packed size over the plain size, after checking that unpacking restores the block.
+    /// Returns the packed size over the plain size, after checking that unpacking and searches restore the rows.
     fn check_round_trip(rows: &BTreeMap<Vec<u8>, Option<Vec<u8>>>) -> f64 {
         let (mut plain, mut previous_key) = ((Vec::new(), Vec::new()), &[][..]);
         for (key, value) in rows {
@@ -221,6 +295,12 @@ mod tests {
         assert!(BlockPacker::default().try_pack(&plain.0, &plain.1, &mut packed));
         unpack_block(&packed, &mut unpacked.0, &mut unpacked.1).unwrap();
         assert_eq!(unpacked, plain);
+        for key in
+            rows.keys().flat_map(|key| [key.clone(), [key, &[0][..]].concat(), key[..key.len() / 2].into()])
+        {
+            let value = search_packed_block(&packed, &key, &mut Vec::new()).unwrap();
+            assert_eq!(value.map(|value| value.map(Vec::from)).as_ref(), rows.get(&key));
+        }
         packed.len() as f64 / (plain.0.len() + plain.1.len()) as f64
     }
 
