@@ -69,7 +69,7 @@ pub trait FileReader: Send + Sync {
     /// Fills `buffer`. Fails with [`io::ErrorKind::UnexpectedEof`] if the file ends first, and with
     /// [`io::ErrorKind::InvalidData`] if the device or the file system cannot return the bytes.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-    /// Fills `buffer` if that needs no wait for the disk, and returns whether it did.
+    /// Fills `buffer` only if that needs no wait for the disk, and returns whether it did.
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool;
     /// Starts loading bytes that [`FileReader::read_at`] will soon ask for.
     fn start_read(&self, _offset: u64, _length: usize) {}

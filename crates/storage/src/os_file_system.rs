@@ -1,13 +1,12 @@
 //! The operating system's file system.
 
-use std::cell::Cell;
 use std::io::Read;
 use std::num::NonZeroU64;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use std::{fs, io};
 
 use linux_raw_sys::general::{__NR_cachestat, cachestat, cachestat_range};
@@ -16,8 +15,11 @@ use rustix::io::{Errno, ReadWriteFlags};
 
 use crate::{BLOCK_BYTES, DiskSpace, File, FileReader, FileSystem};
 
-/// A thread checks the page cache before this many reads after each miss.
-const CHECKED_READ_COUNT: u32 = 1024;
+/// After this many consecutive hits, a file is read without a check of the page cache.
+const UNCHECKED_HIT_COUNT: i32 = 256;
+/// After this many consecutive misses, only one read of a file in [`MISS_SAMPLE_INTERVAL`] tries the page cache.
+const SAMPLED_MISS_COUNT: i32 = 32;
+const MISS_SAMPLE_INTERVAL: i32 = 16;
 /// Under a lower `RLIMIT_NOFILE`, a second descriptor for each table could leave none for a new table.
 const MIN_DIRECT_DESCRIPTOR_LIMIT: u64 = 16_384;
 /// No reader of [`FileSystem::open_reader`] keeps one of this last fraction of the descriptors. The kernel assigns the
@@ -244,6 +246,8 @@ struct OsReader {
     /// Opened when `is_direct` is first set.
     direct_file: OnceLock<Option<OwnedFd>>,
     is_direct: AtomicBool,
+    /// The consecutive hits of [`FileReader::try_read_at`], or minus its misses. Threads may lose each other's updates.
+    hit_streak: AtomicI32,
     file: fs::File,
     path: Box<Path>,
 }
@@ -260,14 +264,21 @@ impl FileReader for OsReader {
     /// An error, like a file system without `RWF_NOWAIT`, is left to the blocking read that follows.
     ///
     /// On recent kernels a miss also starts the read. That would escape admission control, and block when the
-    /// device's queue is full. While misses occur, a second system call therefore checks the page cache first.
+    /// device's queue is full. While a file has misses, a second system call therefore checks the page cache first.
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        thread_local!(static REMAINING_CHECK_COUNT: Cell<u32> = const { Cell::new(0) });
-        let (length, check_count) = (buffer.len(), REMAINING_CHECK_COUNT.get());
+        let (length, streak) = (buffer.len(), self.hit_streak.load(Ordering::Relaxed));
+        if streak <= -SAMPLED_MISS_COUNT && streak % MISS_SAMPLE_INTERVAL != 0 {
+            self.hit_streak.store(streak - 1, Ordering::Relaxed);
+            return false;
+        }
         let buffers = &mut [io::IoSliceMut::new(buffer)];
-        let is_read = (check_count == 0 || self.may_be_cached(offset, length as u64))
+        let is_read = (streak == UNCHECKED_HIT_COUNT || self.may_be_cached(offset, length as u64))
             && rustix::io::preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length);
-        REMAINING_CHECK_COUNT.set(if is_read { check_count.saturating_sub(1) } else { CHECKED_READ_COUNT });
+        match is_read {
+            true if streak == UNCHECKED_HIT_COUNT => {}
+            true => self.hit_streak.store(streak.max(0) + 1, Ordering::Relaxed),
+            false => self.hit_streak.store(streak.clamp(-SAMPLED_MISS_COUNT, 0) - 1, Ordering::Relaxed),
+        }
         is_read
     }
 
@@ -364,7 +375,13 @@ impl OsReader {
         let file = classify_read_error(fs::File::open(path), "open", path)?;
         _ = rustix::fs::fcntl_setfl(&file, OFlags::NOATIME);
         _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
-        Ok(OsReader { direct_file: OnceLock::new(), is_direct: false.into(), file, path: path.into() })
+        Ok(OsReader {
+            direct_file: OnceLock::new(),
+            is_direct: false.into(),
+            hit_streak: 0.into(),
+            file,
+            path: path.into(),
+        })
     }
 
     fn may_keep_descriptor(&self) -> bool {
@@ -404,6 +421,18 @@ mod tests {
         _ = rustix::fs::fcntl_setfl(&reader.file, OFlags::DIRECT);
         DirectReader { reader, block_bytes: 8 }.read_at(9, &mut actual).unwrap();
         assert_eq!(actual, expected);
+    }
+
+    #[test]
+    fn find_cached_bytes_again_after_a_streak_of_misses() {
+        let reader = OsReader::open(&std::env::current_exe().unwrap()).unwrap();
+        reader.read_at(0, &mut [0; 8]).unwrap();
+        if !reader.try_read_at(0, &mut [0; 8]) {
+            return eprintln!("skipped: the file system lacks RWF_NOWAIT");
+        }
+        assert!((0..1000).all(|_| !reader.try_read_at(1 << 40, &mut [0; 8])));
+        let hits = Vec::from_iter((0..1000).map(|_| reader.try_read_at(0, &mut [0; 8])));
+        assert!(!hits[0] && hits[MISS_SAMPLE_INTERVAL as usize..].iter().all(|&is_hit| is_hit));
     }
 
     /// Like squashfs and erofs, procfs answers `fsync` with `EINVAL`.
