@@ -2,6 +2,9 @@
 //!
 //! Keys come first so that a search reads a few adjacent cache lines. In a file, a block is followed by its
 //! encoding (one byte) and a CRC-32 that also covers its location.
+//!
+//! Most blocks are padded to end at a page boundary, so that a lookup reads one page. Every release ignores bytes after the
+//! last value of a plain or packed block.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -13,11 +16,13 @@ use super::MAX_RETAINED_BUFFER_BYTES;
 use super::entries::{Entry, MalformedError, encode_entry, search_entries};
 use super::packing::{BlockPacker, search_packed_block, unpack_block};
 use super::sequences::{SEQUENCES_FLAG, append_trailer, split_trailer};
+use crate::keys::count_common_bytes;
 use crate::shared_slice::SharedSlice;
 
 const LENGTH_BYTES: usize = 4;
 /// The encoding and the checksum.
 const TRAILER_BYTES: usize = 5;
+pub const CHECKSUM_BYTES: usize = 4;
 const PLAIN_ENCODING: u8 = 0;
 const LZ4_ENCODING: u8 = 1;
 const PACKED_ENCODING: u8 = 2;
@@ -28,6 +33,16 @@ const MAX_LZ4_RATIO: usize = 256;
 const COMPRESSION_BACKOFF_BLOCK_COUNT: usize = 31;
 /// [`list_possible_blocks`] may miss a longer block, because it keeps the starts of only two such windows in memory.
 const SEARCH_WINDOW_BYTES: usize = 200 << 10;
+
+/// A block is padded by at most this fraction of a page.
+const MAX_PADDING_DIVISOR: usize = 8;
+/// This fraction of a page is left for the error of a predicted size.
+const PREDICTION_MARGIN_DIVISOR: usize = 128;
+/// A block that starts within this last fraction of a page extends through the next one.
+const MIN_SPACE_DIVISOR: usize = 4;
+const RATIO_UNIT: usize = 1024;
+/// The usual size of an entry's three varints.
+const ENTRY_HEADER_BYTES: usize = 4;
 
 fn create_hasher(table_id: u64, offset: u64) -> crc32fast::Hasher {
     crc32fast::Hasher::new_with_initial((table_id as u32).wrapping_mul(0x9E37_79B1) ^ offset as u32)
@@ -92,8 +107,25 @@ pub fn list_possible_blocks(table_id: u64, offset: u64, bytes: &[u8]) -> Vec<Ran
     extents
 }
 
+/// The unit of alignment, which is a page at the default `block_bytes`.
+pub fn compute_page_bytes(block_bytes: usize) -> usize {
+    block_bytes.next_power_of_two()
+}
+
+/// Pads the stored block at `start` of `output`, which has no checksum yet, unless it is compressed.
+pub fn pad_block(output: &mut Vec<u8>, start: usize, padding_bytes: usize) {
+    if let Ok((PLAIN_ENCODING | PACKED_ENCODING, body, _)) = split_trailer(&output[start..]) {
+        let body_end = start + body.len();
+        output.splice(body_end..body_end, std::iter::repeat_n(0, padding_bytes));
+    }
+}
+
 #[derive(Default)]
 pub struct BlockBuilder {
+    block_bytes: usize,
+    /// The plain sizes whose stored form is predicted to end just before a page boundary. They follow from the previous
+    /// block, and are `None` if that was compressed.
+    aligned_sizes: Option<Range<usize>>,
     keys: Vec<u8>,
     values: Vec<u8>,
     sequences: Vec<Option<u64>>,
@@ -103,6 +135,39 @@ pub struct BlockBuilder {
 }
 
 impl BlockBuilder {
+    /// The first block starts at a page boundary.
+    pub fn new(block_bytes: usize) -> BlockBuilder {
+        let mut builder = BlockBuilder { block_bytes, ..BlockBuilder::default() };
+        builder.aligned_sizes = Some(builder.predict_aligned_sizes(0, RATIO_UNIT));
+        builder
+    }
+
+    /// `stored_ratio` is the stored size per [`RATIO_UNIT`] plain bytes.
+    fn predict_aligned_sizes(&self, offset: usize, stored_ratio: usize) -> Range<usize> {
+        let page_bytes = compute_page_bytes(self.block_bytes);
+        let space_bytes = (offset + page_bytes / MIN_SPACE_DIVISOR).next_multiple_of(page_bytes) - offset;
+        let margin_bytes = page_bytes / PREDICTION_MARGIN_DIVISOR;
+        let [min_bytes, max_bytes] =
+            [space_bytes + margin_bytes - page_bytes / MAX_PADDING_DIVISOR, space_bytes - margin_bytes]
+                .map(|stored_bytes| stored_bytes * RATIO_UNIT / stored_ratio.max(1));
+        min_bytes..max_bytes
+    }
+
+    /// Whether the block should end before this row.
+    #[inline]
+    pub fn is_full(&self, previous_key: &[u8], key: &[u8], value: Option<&[u8]>) -> bool {
+        let size_bytes = self.get_size_bytes();
+        let compute_row_bytes = || {
+            ENTRY_HEADER_BYTES + key.len() - count_common_bytes(previous_key, key)
+                + value.map_or(0, <[u8]>::len)
+        };
+        match &self.aligned_sizes {
+            Some(sizes) if size_bytes < sizes.start.max(1) => size_bytes >= 2 * self.block_bytes,
+            Some(sizes) if size_bytes <= sizes.end => size_bytes + compute_row_bytes() > sizes.end,
+            _ => size_bytes >= self.block_bytes,
+        }
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.keys.len() + self.values.len()
     }
@@ -115,8 +180,13 @@ impl BlockBuilder {
         self.values.extend_from_slice(value.unwrap_or_default());
     }
 
-    /// Appends the stored form to `output`, and starts a new block.
-    pub fn finish_block(&mut self, table_id: u64, offset: u64, output: &mut Vec<u8>) {
+    /// Appends the stored form to `output`, and starts a new block. `compute_checksum` receives the bytes that it covers.
+    pub fn finish_block(
+        &mut self,
+        offset: usize,
+        output: &mut Vec<u8>,
+        compute_checksum: impl FnOnce(&[u8]) -> u32,
+    ) {
         let (start, plain_length) = (output.len(), LENGTH_BYTES + self.get_size_bytes());
         let mut encoding = PACKED_ENCODING;
         if !self.packer.try_pack(&self.keys, &self.values, output)
@@ -133,8 +203,17 @@ impl BlockBuilder {
             encoding = LZ4_ENCODING;
         }
         append_trailer(&self.sequences, encoding, output);
-        let checksum = compute_checksum(table_id, offset, &output[start..]);
+        let (stored_bytes, page_bytes) =
+            (output.len() - start + CHECKSUM_BYTES, compute_page_bytes(self.block_bytes));
+        let padding_bytes = (offset + stored_bytes).wrapping_neg() % page_bytes;
+        if padding_bytes <= page_bytes / MAX_PADDING_DIVISOR {
+            pad_block(output, start, padding_bytes);
+        }
+        let checksum = compute_checksum(&output[start..]);
         output.extend_from_slice(&checksum.to_le_bytes());
+        let stored_ratio = stored_bytes * RATIO_UNIT / self.get_size_bytes();
+        self.aligned_sizes = (encoding != LZ4_ENCODING)
+            .then(|| self.predict_aligned_sizes(offset + output.len() - start, stored_ratio));
         self.keys.clear();
         self.values.clear();
         self.sequences.clear();

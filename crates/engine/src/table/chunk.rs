@@ -1,14 +1,16 @@
 //! The blocks of a [`zonemeta_storage::TableChunk`]: each is its length (`u32`) and its stored form, with the
-//! checksum of offset 0 in table 0. The receiver verifies a block, reads its keys, and changes only that checksum.
+//! checksum of offset 0 in table 0. The receiver verifies a block, reads its keys, and changes only that checksum
+//! and the padding of the last block.
 
-use super::block::{BlockBuilder, read_block, slice_value};
+use super::block::{BlockBuilder, compute_checksum, read_block, slice_value};
 use super::entries::{MalformedError, visit_entries};
 
 const LENGTH_BYTES: usize = 4;
 
 #[derive(Default)]
 pub struct ChunkBuilder {
-    block_bytes: usize,
+    /// The size of the finished blocks without their lengths.
+    stored_bytes: usize,
     block: BlockBuilder,
     last_key: Vec<u8>,
     output: Vec<u8>,
@@ -16,7 +18,7 @@ pub struct ChunkBuilder {
 
 impl ChunkBuilder {
     pub fn new(block_bytes: usize) -> ChunkBuilder {
-        ChunkBuilder { block_bytes, ..ChunkBuilder::default() }
+        ChunkBuilder { block: BlockBuilder::new(block_bytes), ..ChunkBuilder::default() }
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -26,17 +28,18 @@ impl ChunkBuilder {
     /// Keys ascend.
     #[inline]
     pub fn add_row(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.block.add_row(&self.last_key, key, value, None);
-        key.clone_into(&mut self.last_key);
-        if self.block.get_size_bytes() >= self.block_bytes {
+        if self.block.is_full(&self.last_key, key, value) {
             self.finish_block();
         }
+        self.block.add_row(&self.last_key, key, value, None);
+        key.clone_into(&mut self.last_key);
     }
 
     fn finish_block(&mut self) {
         self.output.extend([0; LENGTH_BYTES]);
         let start = self.output.len();
-        self.block.finish_block(0, 0, &mut self.output);
+        self.block.finish_block(self.stored_bytes, &mut self.output, |bytes| compute_checksum(0, 0, bytes));
+        self.stored_bytes += self.output.len() - start;
         let length = (self.output.len() - start) as u32;
         self.output[start - LENGTH_BYTES..start].copy_from_slice(&length.to_le_bytes());
     }

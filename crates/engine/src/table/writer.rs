@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use zonemeta_storage::{File, StorageResult};
 
-use super::block::{BlockBuilder, compute_checksum};
+use super::block::{BlockBuilder, CHECKSUM_BYTES, compute_checksum, compute_page_bytes, pad_block};
 use super::chunk::take_block;
 use super::entries::MalformedError;
 use super::metadata::MetadataBuilder;
@@ -12,6 +12,9 @@ use super::{Table, get_table_path};
 use crate::keys::Bounds;
 use crate::store::Store;
 use crate::{CHUNK_BYTES, Pace};
+
+/// A smaller chunk is not worth up to a page of padding.
+const MIN_PADDED_CHUNK_PAGE_COUNT: usize = 16;
 
 /// Dropping it removes the file of an unfinished table.
 pub struct TableWriter<S: Deref<Target = Store>> {
@@ -42,7 +45,7 @@ impl<S: Deref<Target = Store>> TableWriter<S> {
             file: None,
             written_bytes: 0,
             pending: Vec::new(),
-            block: BlockBuilder::default(),
+            block: BlockBuilder::new(store.options.block_bytes),
             metadata: MetadataBuilder::new(store.hash_seed),
             max_sequence: None,
             store,
@@ -59,13 +62,13 @@ impl<S: Deref<Target = Store>> TableWriter<S> {
         sequence: Option<u64>,
         pace: &mut Pace<'_>,
     ) -> StorageResult<()> {
-        self.block.add_row(&self.metadata.last_key, key, value, sequence);
-        self.max_sequence = self.max_sequence.max(sequence);
-        self.metadata.add_key(key, hash);
-        if self.block.get_size_bytes() >= self.store.options.block_bytes {
+        if self.block.is_full(&self.metadata.last_key, key, value) {
             self.finish_block();
             self.write_pending(self.pending.len() / CHUNK_BYTES * CHUNK_BYTES, pace)?;
         }
+        self.block.add_row(&self.metadata.last_key, key, value, sequence);
+        self.max_sequence = self.max_sequence.max(sequence);
+        self.metadata.add_key(key, hash);
         Ok(())
     }
 
@@ -77,6 +80,7 @@ impl<S: Deref<Target = Store>> TableWriter<S> {
         bounds: Bounds<'_>,
         mut visit_key: impl FnMut(&[u8], u64),
     ) -> StorageResult<bool> {
+        let chunk_bytes = blocks.len();
         while !blocks.is_empty() {
             let stored = take_block(&mut blocks, |key| {
                 let is_ascending = self.metadata.row_count == 0 || &self.metadata.last_key[..] < key;
@@ -88,13 +92,20 @@ impl<S: Deref<Target = Store>> TableWriter<S> {
                 visit_key(key, hash);
                 Ok(())
             });
-            let Some((covered, _)) = stored.ok().and_then(<[u8]>::split_last_chunk::<4>) else {
+            let Some((covered, _)) = stored.ok().and_then(<[u8]>::split_last_chunk::<CHECKSUM_BYTES>) else {
                 return Ok(false);
             };
-            let checksum = compute_checksum(self.id, self.get_size_bytes(), covered).to_le_bytes();
+            let (offset, start) = (self.get_size_bytes(), self.pending.len());
             self.pending.extend_from_slice(covered);
-            self.pending.extend(checksum);
-            self.metadata.finish_block(covered.len() + checksum.len());
+            // The sender has aligned the next chunk's blocks to its start.
+            let page_bytes = compute_page_bytes(self.store.options.block_bytes);
+            if blocks.is_empty() && chunk_bytes >= MIN_PADDED_CHUNK_PAGE_COUNT * page_bytes {
+                let end = offset as usize + covered.len() + CHECKSUM_BYTES;
+                pad_block(&mut self.pending, start, end.wrapping_neg() % page_bytes);
+            }
+            let checksum = compute_checksum(self.id, offset, &self.pending[start..]);
+            self.pending.extend(checksum.to_le_bytes());
+            self.metadata.finish_block(self.pending.len() - start);
         }
         // The acknowledgements of chunks are paced instead.
         self.write_pending(self.pending.len() / CHUNK_BYTES * CHUNK_BYTES, &mut |_| Ok(())).map(|()| true)
@@ -111,7 +122,9 @@ impl<S: Deref<Target = Store>> TableWriter<S> {
 
     fn finish_block(&mut self) {
         let offset = self.get_size_bytes();
-        self.block.finish_block(self.id, offset, &mut self.pending);
+        self.block.finish_block(offset as usize, &mut self.pending, |bytes| {
+            compute_checksum(self.id, offset, bytes)
+        });
         self.metadata.finish_block((self.get_size_bytes() - offset) as usize);
     }
 

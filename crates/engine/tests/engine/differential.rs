@@ -7,7 +7,9 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::memory::{MemoryEngine, MemoryFileSystem};
-use zonemeta_storage::{BlockReads, Engine, NonblockingReader, RowReader, ScanStep, StorageResult};
+use zonemeta_storage::{
+    BlockReads, Engine, ExportSpan, NonblockingReader, RowReader, RowTransfer, ScanStep, StorageResult,
+};
 
 use crate::support::{
     DIRECTORY, ENCODED_SLASH, Traffic, finish_background_work, list_rows, open_engine, run_seeds,
@@ -146,6 +148,43 @@ fn finish_every_short_read_of_small_rows_without_blocking() {
             scan_end.map(|_| row_count)
         });
         assert_eq!(row_count, Some(20), "index={index}");
+    }
+}
+
+/// The keys are packed, so a block's stored size differs from its plain size.
+#[test]
+fn store_most_blocks_of_a_flush_and_of_a_chunk_in_one_page() {
+    let random = &mut <SmallRng as rand::SeedableRng>::seed_from_u64(1);
+    let options = EngineOptions { buffer_bytes: 16 << 20, ..EngineOptions::default() };
+    let [sender, receiver] = [1, 2].map(|seed| {
+        TieredEngine::open(Arc::new(MemoryFileSystem::new(seed)), DIRECTORY.as_ref(), options.clone())
+            .unwrap()
+    });
+    let (mut builder, mut rows) = (zonemeta_storage::WriteBatchBuilder::default(), Vec::new());
+    for _ in 0..20_000 {
+        let key = format!("user-{}/{:024x}.jpg", random.random_range(0..500), random.random::<u128>() >> 32);
+        let value = Vec::from_iter((0..random.random_range(140..220)).map(|_| random.random::<u8>()));
+        builder.put_row(key.as_bytes(), &value);
+        rows.push((key, value));
+    }
+    sender.write(&[builder.take_batch()]).and_then(|()| sender.flush()).unwrap();
+    let (mut export, span) = (sender.create_export(), (vec![1], vec![u8::MAX]));
+    let mut staging = receiver.open_staging(1, vec![span.clone()]);
+    export.select_spans(vec![ExportSpan { start: span.0, end: span.1, first_sequence: None }]).unwrap();
+    for chunk in export.read_chunks(256 << 10, 100).unwrap() {
+        assert!(staging.add_chunk(&chunk).unwrap());
+    }
+    staging.install_rows(&receiver, Default::default()).unwrap();
+    let plain_bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+    for engine in [&sender, &receiver] {
+        let blocks = engine.list_blocks();
+        let aligned_count =
+            blocks.iter().filter(|block| block.extent.start / 4096 == (block.extent.end - 1) / 4096).count();
+        assert!(aligned_count * 100 >= blocks.len() * 97, "{aligned_count} of {} are aligned", blocks.len());
+        assert!(engine.collect_statistics().data_bytes < plain_bytes as u64 * 95 / 100);
+        for (key, value) in &rows {
+            assert_eq!(engine.get(key.as_bytes()).unwrap().as_deref(), Some(&value[..]));
+        }
     }
 }
 
