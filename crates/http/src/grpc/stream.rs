@@ -130,7 +130,8 @@ impl<H: StreamHost> CallStream<H> {
                 }
                 let Poll::Ready(message) = messages.as_mut().poll_next(context) else { break };
                 match message.map(|message| self.admit_call(message?, calls.len())) {
-                    Some(Ok(call)) => calls.extend(call.map(|call| run_call(&connection, call))),
+                    Some(Ok(Some(call))) => calls.push(run_call(&connection, call)),
+                    Some(Ok(None)) => {}
                     end => status = Some(end.transpose().map(drop)),
                 }
             }
