@@ -54,7 +54,9 @@ impl Socket {
         context: &mut Context,
         buffers: &mut SocketBuffers,
     ) -> Result<(), TransportError> {
-        if !self.frames.is_write_blocked() && self.frames.count_queued_bytes() > 0 {
+        if self.frames.has_fallback()
+            || (!self.frames.is_write_blocked() && self.frames.count_queued_bytes() > 0)
+        {
             self.frames.write_frames(buffers)?;
         }
         while self.frames.is_write_blocked()

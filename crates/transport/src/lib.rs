@@ -9,6 +9,7 @@
 mod clock;
 mod connection;
 mod connector;
+mod datagrams;
 mod error;
 mod frame_buffer;
 mod frame_reader;
@@ -26,6 +27,9 @@ pub use connection::{
     dial_frame_socket, dial_stream,
 };
 pub use connector::{connect_addresses, demote_address};
+pub use datagrams::{
+    DATAGRAM_MARKER, DatagramChannel, DatagramInbox, DatagramOutbox, enlarge_buffers, find_receiver_token,
+};
 pub use error::TransportError;
 pub use frame_reader::FrameReader;
 pub use frame_socket::{FrameSocket, Received, SocketBuffers};
