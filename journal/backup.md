@@ -1,0 +1,55 @@
+# Backup and restore
+
+An export has one cursor, is no snapshot, and knows nothing of later changes, so it could not undo a mass delete: of 100,000 deleted objects, 87,301 came back intact.
+A backup is now a parallel scan plus the changes from before its start. The options below were compared by reasoning, unless they have a number.
+
+## A feed for every bucket
+
+| Option | Verdict |
+|---|---|
+| Turn on `change_retention_s` in each bucket | One update per bucket, a race with each creation, a second value that users cannot turn off, and a cleanup after a crashed backup |
+| A cluster setting | A second distribution protocol, and nothing would end it |
+| A kind of garbage hold | Chosen. The policy already reaches every shard, passes to the children of splits, is confirmed, and expires. The feed and the hold cannot disagree |
+
+Shards know no name of a bucket without a feed, so those changes carry only the ID, and the backup records the catalog. The controller purges no bucket that was
+deleted after a backup hold began, because a backup that was down would otherwise find changes without a name.
+
+Trimming those entries would have expired the public readers of all buckets in shards without any feed. The log therefore has a second start, which only backups see.
+
+## The time of a scan
+
+A page returns its shard's next commit stamp. The highest is the first restorable time. Wall clocks would need a margin, and no margin is safe.
+From there on, replay needs no order between the scan and the changes: a version without a change existed throughout, and for any other the last change decides.
+
+## Files
+
+| Option | Verdict |
+|---|---|
+| A manifest and a change file per partition | 144 partitions at one flush a second are 25M puts a day |
+| A chain of segments, each created if absent | It fences a second writer, but a lost last segment looks like an earlier end |
+| One change file and one replaced manifest per process | Chosen. Data files have random names and never change, so any manifest is valid, and a second writer can only lose progress |
+
+Every 32 small change files are merged, which bounds the manifest and a restore's reads.
+
+Processes never wait for each other. All scans must end before the first restorable time, so the first design had each process follow the feed until the last scan ended.
+That deadlocks when a scheduler runs them in turn. Now the process that finds all scans complete appends the others' missing changes.
+
+A new generation continues the changes at the previous one's resolved time, so no two generations are written at once. Old holds are never released: they get
+a final renewal and expire, which needs no administrator and cannot narrow the hold before the record.
+
+## The hold and a put in the source
+
+The put checks the hold in the leader's state. Writing its test showed a race: a leader follows a policy before it is applied, while a garbage listing reads applied rows.
+A put just before the hold's end could be missing from the snapshot that lists its locations. An ended backup hold therefore counts until its policy is applied.
+
+The garbage of a deleted bucket is in another shard than the put into its successor, and the two drop the hold at different instants. There, only the restore's last check of the time reports the loss.
+
+## What the tests found
+
+The end-to-end tests passed in their first run. The simulator failed 6 of its first 150 seeds for one cause: an imported delete marker can have a revision above its version, and a change had no field for it.
+
+Reading the feed and the scans found no wrong answer. One spurious `cursor_expired` was possible: a first page skipped a gap whose stamp was not applied yet, and returned a cursor below it.
+
+## Not done
+
+Export still lists each bucket in key order. Cluster version 6 has no scan and must be exportable, and `--resume` relies on that order, so the scan would be a second path. Both share the holds, the floors and the checks.
