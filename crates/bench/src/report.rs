@@ -68,6 +68,10 @@ pub struct Report {
     pub collector: Option<crate::run::CollectorReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lifecycle: Option<crate::run::LifecycleReport>,
+    #[serde(skip_deserializing)]
+    pub feed: Option<crate::run::FeedReport>,
+    /// The output of `zonemeta backup --json`.
+    pub backup: Option<serde_json::Value>,
     pub verification: VerificationReport,
     /// CPU time and disk counters cover the schedule only.
     #[serde(skip_deserializing)]

@@ -28,6 +28,8 @@ pub struct Cluster<'a> {
     pub client: Client,
     pub runtime: Runtime,
     pub proxies: Vec<Proxy>,
+    /// `None` for an existing cluster.
+    pub command_line: Option<super::backup::CommandLine>,
     config: ClientConfig,
 }
 
@@ -53,7 +55,7 @@ impl<'a> Cluster<'a> {
     pub fn new(config: ClientConfig, testbed: Option<&'a Testbed>) -> Result<Cluster<'a>> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let client = runtime.block_on(async { Client::new(config.clone()) })?;
-        Ok(Cluster { testbed, client, runtime, proxies: Vec::new(), config })
+        Ok(Cluster { testbed, client, runtime, proxies: Vec::new(), command_line: None, config })
     }
 
     /// Creates the cluster, unless one of `nodes` is a member.

@@ -8,7 +8,9 @@ use zonemeta_protocol::ClusterStatus;
 use zonemeta_testbed::{DiskStatistics, Fault, FaultEvent, NodeStatistics};
 
 use super::Run;
+use super::backup::start_backup;
 use super::collector::collect_garbage;
+use super::feed::consume_feed;
 use super::monitor::{Monitor, Usage};
 use super::placement::PlacementObserver;
 use super::resizing::execute_resizes;
@@ -57,7 +59,7 @@ impl Run<'_> {
             probe_targets: &probe_targets,
             initial_status,
         };
-        let (summaries, probe_log, (usage, placement, resizes, collector, last_due_time)) =
+        let (summaries, probe_log, (usage, placement, resizes, collector, last_due_time, feed, backup)) =
             std::thread::scope(|scope| {
                 let load = scope.spawn(|| {
                     let phase = async |worker: &mut WorkerState| {
@@ -81,7 +83,9 @@ impl Run<'_> {
                         collect_garbage(&self.cluster.client, &context),
                         async {
                             Some(expiring_bucket.as_ref()?.apply_rule(&self.cluster.client, &context).await)
-                        }
+                        },
+                        consume_feed(&self.cluster.client, &context),
+                        start_backup(self.cluster, &context)
                     )
                 });
                 (join_thread(load), join_thread(probes), observations)
@@ -98,6 +102,9 @@ impl Run<'_> {
         report.longest_sent_outage_s = probe_log.find_longest_sent_outage_s(workload.duration_s);
         report.placement = placement;
         report.collector = collector;
+        report.feed = feed.context("a consumer of the change feed failed")?;
+        report.backup =
+            backup?.map(|backup| self.cluster.runtime.block_on(backup.finish_backup())).transpose()?;
         report.resizes = resizes.context("a resize failed")?;
         report.probed_shard_count = self.probe_keys.current.len();
         report.unprobed_shard_count = self.probe_keys.unprobed_shard_count;

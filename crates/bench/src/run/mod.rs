@@ -1,8 +1,10 @@
 //! One run: preparation, the schedule, verification, the history check and the output files.
 
+mod backup;
 mod buckets;
 mod cluster;
 mod collector;
+mod feed;
 mod lifecycle;
 mod measurement;
 mod metrics;
@@ -29,6 +31,7 @@ use zonemeta_transport::TlsFiles;
 
 use self::cluster::Cluster;
 pub use self::collector::CollectorReport;
+pub use self::feed::FeedReport;
 pub use self::lifecycle::LifecycleReport;
 pub use self::metrics::MetricSample;
 pub use self::placement::PlacementSample;
@@ -128,6 +131,11 @@ pub fn run_on_testbed(
                 eprintln!("no cluster was created: {error}");
             }
             cluster.proxies = proxies::start_proxies(&arguments.proxy, &settings, &testbed, &config)?;
+            let mut arguments = vec!["--endpoint".into(), config.core.endpoints.join(",").into()];
+            let credentials =
+                settings.credentials_directory.iter().map(|directory| directory.join("administrator"));
+            arguments.extend(credentials.flat_map(|directory| ["--credentials".into(), directory.into()]));
+            cluster.command_line = Some(backup::CommandLine { program: settings.program.clone(), arguments });
             execute_plan(plan, &cluster, &mut report)
         }))
     })?;

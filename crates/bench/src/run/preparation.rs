@@ -27,7 +27,21 @@ impl Run<'_> {
         self.preload_objects()?;
         disk_directory.map_or(Ok(()), |directory| self.save_stored_objects(directory))?;
         self.preload_expiring_bucket()?;
+        self.turn_on_feeds()?;
         self.warm_clients(status)
+    }
+
+    fn turn_on_feeds(&self) -> Result<()> {
+        let Some(feed) = self.plan.workload.feed else { return Ok(()) };
+        let client = self.cluster.client.with_timeout(UNTIMED_OPTIONS.timeout);
+        for name in self.datasets.iter().flat_map(|dataset| &dataset.bucket_names) {
+            let update = zonemeta_protocol::BucketUpdate {
+                change_retention_s: Some(feed.retention_s),
+                ..Default::default()
+            };
+            self.cluster.runtime.block_on(client.update_bucket(name, update))?;
+        }
+        Ok(())
     }
 
     /// After an earlier run, writes only the sampled keys, whose state the checker must know.

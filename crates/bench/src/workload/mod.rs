@@ -34,6 +34,8 @@ pub struct Workload {
     pub cluster: Option<ClusterSettings>,
     pub collector: Option<Collector>,
     pub lifecycle: Option<Lifecycle>,
+    pub feed: Option<Feed>,
+    pub backup: Option<Backup>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -42,6 +44,19 @@ pub struct Lifecycle {
     pub objects_per_node: f64,
     /// The records that become due each second.
     pub due_per_node: f64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Feed {
+    pub retention_s: u64,
+    pub consumer_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Backup {
+    pub start_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

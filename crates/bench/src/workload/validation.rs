@@ -63,6 +63,18 @@ impl Workload {
             validate_bounds("lifecycle.objects_per_node", lifecycle.objects_per_node, 1.0, 1e9)?;
             validate_bounds("lifecycle.due_per_node", lifecycle.due_per_node, 0.001, 1e9)?;
         }
+        if let Some(feed) = self.feed {
+            validate_bounds(
+                "feed.retention_s",
+                feed.retention_s,
+                1,
+                zonemeta_protocol::limits::MAX_CHANGE_RETENTION_S,
+            )?;
+            validate_bounds("feed.consumer_count", feed.consumer_count, 1, 1024)?;
+        }
+        if let Some(backup) = self.backup {
+            validate_bounds("backup.start_s", backup.start_s, 0.0, self.duration_s - 1.0)?;
+        }
         self.validate_resizes()?;
         if self.faults.is_empty() {
             // The testbed's limit on the node count does not apply to an existing cluster.

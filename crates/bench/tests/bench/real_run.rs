@@ -36,7 +36,7 @@ fn run_workload_through_zone_loss_and_check_history() {
     let directory = tempfile::tempdir().unwrap();
     let workload = edit_workload(
         &[],
-        "[collector]\ninterval_s = 1\nmin_age_s = 0\n[lifecycle]\nobjects_per_node = 200\ndue_per_node = 20\n\
+        "[feed]\nretention_s = 60\nconsumer_count = 2\n[backup]\nstart_s = 0\n[collector]\ninterval_s = 1\nmin_age_s = 0\n[lifecycle]\nobjects_per_node = 200\ndue_per_node = 20\n\
          [[faults]]\nat_s = 1\nzone = 0\naction = \"kill\"\n",
     );
     std::fs::write(directory.path().join("workload.toml"), workload).unwrap();
@@ -56,6 +56,8 @@ fn run_workload_through_zone_loss_and_check_history() {
     assert!(report["collector"]["acknowledged_count"].as_u64() > Some(0), "{}", report["collector"]);
     assert!(report["lifecycle"]["overdue_count"].as_u64() < Some(600), "{}", report["lifecycle"]);
     assert!(report["lifecycle"]["expired_count"].is_u64(), "{}", report["lifecycle"]);
+    assert!(report["feed"]["change_count"].as_u64() > Some(0), "{}", report["feed"]);
+    assert_eq!(report["backup"]["is_complete"], true);
     let sum_rows = |field: &str, operation: Option<&str>| -> u64 {
         let rows = report["seconds"].as_array().unwrap().iter();
         rows.filter(|row| operation.is_none_or(|name| row["operation"] == name))

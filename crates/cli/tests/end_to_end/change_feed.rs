@@ -1,14 +1,21 @@
 //! `read_changes` and `zonemeta changes`.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::time::Duration;
+
+use futures_util::StreamExt;
 use serde_json::{Value, json};
+use zonemeta_client::{Client, ClientConfig};
 use zonemeta_http::proto::ReadChangesRequest;
 use zonemeta_http::proto::metadata_client::MetadataClient;
+use zonemeta_protocol::ReadChanges;
 
 use crate::backup::run_line;
 use crate::cluster::{DevCluster, get_shared_cluster};
 use crate::grpc::connect_channel;
 use crate::http::{HttpClient, generate_bucket_name, get_array, get_string};
-use crate::process::wait_until;
+use crate::process::{ChildGuard, PROGRAM, TIMEOUT, wait_until};
 use crate::proxy::Proxy;
 
 /// Returns the name and the only partition of a new bucket.
@@ -120,4 +127,26 @@ async fn read_changes_from_a_start_time_over_grpc() {
         page.changes.into_iter().map(|change| (change.r#type, change.record.unwrap().version)),
     );
     assert_eq!(changes, [("put".to_owned(), version)]);
+}
+
+#[tokio::test]
+async fn follow_later_changes_with_the_command_line_and_with_a_stream() {
+    let cluster = get_shared_cluster();
+    let client = cluster.connect_http(0);
+    let (bucket, partition) = create_bucket(&client, 3600);
+    let mut command = cluster.build_client_command(PROGRAM);
+    let mut follower =
+        ChildGuard(command.args(["changes", &bucket, "--follow"]).stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(follower.0.stdout.take().unwrap()).lines();
+    let mut config = ClientConfig::new(vec![cluster.nodes[0].address.clone()]);
+    config.options.timeout = TIMEOUT;
+    let request = ReadChanges { partition: get_string(&partition), ..ReadChanges::default() };
+    let mut changes = std::pin::pin!(Client::new(config).unwrap().follow_changes(request).into_stream());
+    for key in ["first", "second"] {
+        let version = client.put_object(&bucket, key, json!({})).expect_version();
+        assert!(lines.next().unwrap().unwrap().ends_with(&format!("{version}  {bucket}  {key}")));
+        let change = changes.next().await.unwrap().unwrap();
+        assert_eq!((&change.key[..], change.version), (key, version));
+        assert!(tokio::time::timeout(Duration::from_millis(1200), changes.next()).await.is_err());
+    }
 }

@@ -172,3 +172,31 @@ fn release_old_scans_and_their_garbage_while_following() {
     let holds = run_line(&cluster, "admin holds list").expect_json();
     assert!(get_array(&holds["holds"]).iter().all(|hold| hold["state"] == "finished"), "{holds}");
 }
+
+#[test]
+fn merge_small_change_files_and_start_a_new_scan_after_a_gap() {
+    let (source, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, location) = (source.connect_http(0), directory.path().display());
+    let run_backup = || run_line(&source, &format!("backup {location}")).expect_json();
+    run_line(&source, "bucket create history --versioning").expect_success();
+    let mut states = Vec::new();
+    for number in 0..34 {
+        put_volume(&client, "history", &format!("key-{}", number % 3), number);
+        let end_time = run_backup()["end_time"].clone();
+        states.extend((number % 30 == 3).then(|| (end_time, read_contents(&source))));
+    }
+    let manifest = std::fs::read_to_string(directory.path().join("00000001/manifest-0.json")).unwrap();
+    assert_eq!(manifest.matches(r#""level":1"#).count(), 1, "{manifest}");
+
+    let hold_id = run_line(&source, "admin holds list").expect_json()["holds"][0]["hold_id"].clone();
+    run_line(&source, &format!("admin holds release {hold_id} --accept-data-loss")).expect_success();
+    put_volume(&client, "history", "key-0", 100);
+    let gap_time = mark_time();
+    states.push((run_backup()["end_time"].clone(), read_contents(&source)));
+    for (time, expected) in states {
+        let target = DevCluster::start(3);
+        run_line(&target, &format!("restore {location} --as-of {gap_time}")).expect_failure(2, ", or from");
+        run_line(&target, &format!("restore {location} --as-of {}", get_string(&time))).expect_success();
+        assert_eq!(read_contents(&target), expected);
+    }
+}
