@@ -1,4 +1,5 @@
-//! The rows beyond the record and the outcome that a write needs. Ordinary puts and deletes need none.
+//! The rows beyond the record and the outcome that a write needs. Ordinary puts and deletes need none, and neither do
+//! the imports of a restore without versioning.
 
 use bytes::Bytes;
 use zonemeta_protocol::limits::MAX_PART_COUNT;
@@ -30,7 +31,8 @@ pub(crate) struct RelatedRows {
 impl RelatedRows {
     pub fn is_needed(write: &KeyWrite) -> bool {
         use Mutation::{AbortUpload, CompleteUpload, DeleteVersion, Import, PutPart, Relocate};
-        matches!(write.mutation, DeleteVersion { .. } | Relocate(_) | Import(_))
+        matches!(write.mutation, DeleteVersion { .. } | Relocate(_))
+            || matches!(&write.mutation, Import(import) if write.is_versioned || !import.restore_deleted)
             || matches!(write.mutation, PutPart { .. } | CompleteUpload(_) | AbortUpload { .. })
             || matches!(write.condition, Condition::IfLatestVersion(_))
     }

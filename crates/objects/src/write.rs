@@ -13,6 +13,7 @@ use crate::lookup::{KeyAction, KeyRequest, KeyRows, KeyWrite};
 use crate::machine::ObjectMachine;
 use crate::pipeline::{Sequence, Sequenced};
 use crate::record_row::{RecordRow, StoredDigest, build_outcome};
+use crate::related_rows::RelatedRows;
 use crate::rows::StoredOutcome;
 use crate::validation::{get_bucket_id, validate_import};
 
@@ -144,7 +145,11 @@ impl ObjectMachine {
             Mutation::DeleteVersion { version } => self.delete_version(evaluation, get_related(), *version),
             Mutation::Relocate(relocation) => self.relocate_version(evaluation, get_related(), relocation),
             Mutation::UpdateMetadata(update) => self.update_metadata(evaluation, &update.0),
-            Mutation::Import(import) => self.import_version(evaluation, get_related(), import),
+            Mutation::Import(import) => self.import_version(
+                evaluation,
+                rows.related.as_deref().unwrap_or(&RelatedRows::default()),
+                import,
+            ),
             Mutation::CreateUpload { metadata } => Ok(self.create_upload(evaluation, metadata)),
             Mutation::PutPart { part, .. } => self.put_part(evaluation, get_related(), part),
             Mutation::CompleteUpload(completion) => {

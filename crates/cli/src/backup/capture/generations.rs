@@ -15,8 +15,11 @@ use crate::backup::repeat_request;
 const DEFAULT_HOLD_S: u64 = 86_400;
 
 impl BackupJob {
+    /// It is due a little early, so that the processes of a job with the same period all start the next scan.
     pub(super) fn is_scan_due(&self, plan: &Plan, now: Timestamp) -> bool {
-        now.0 >= plan.started_at.0 + self.arguments.scan_interval.unwrap_or(plan.hold_duration_s) * 1000
+        now.0
+            >= plan.started_at.0
+                + self.arguments.scan_interval.unwrap_or(plan.hold_duration_s) * 1000 * 15 / 16
     }
 
     /// Returns the backup, whose last generation is the one to write.

@@ -23,7 +23,7 @@ pub(super) enum Ending {
     Finished,
     /// The next generation exists or is due.
     Superseded,
-    /// The hold has ended, or the changes have a gap.
+    /// The hold has ended, the changes have a gap, or a file is damaged.
     Broken(anyhow::Error),
 }
 
@@ -71,7 +71,12 @@ impl BackupJob {
             }
         };
         match result.await {
-            Err(error) if get_error_code(&error) == Some(ErrorCode::CursorExpired) => {
+            Err(error)
+                if matches!(
+                    get_error_code(&error),
+                    Some(ErrorCode::CursorExpired | ErrorCode::PreconditionFailed)
+                ) =>
+            {
                 Ok(Ending::Broken(error))
             }
             result => result,
@@ -172,9 +177,8 @@ impl GenerationWriter<'_> {
                 Ok((_, time)) => shares.iter().for_each(|share| {
                     _ = share.manifest.borrow_mut().restorable_until.insert(plan.hold_id, time)
                 }),
-                Err(error) if error.code != ErrorCode::PreconditionFailed => return Err(error.into()),
-                Err(error) if is_own => {
-                    return Err(zonemeta_protocol::Error { code: ErrorCode::CursorExpired, ..error }.into());
+                Err(error) if is_own || error.code != ErrorCode::PreconditionFailed => {
+                    return Err(error.into());
                 }
                 Err(_) => {}
             }

@@ -126,18 +126,18 @@ impl UndoJob<'_> {
             changed_after, changed_before, delete_newer, dry_run, assume_bytes_exist, ..
         } = *job.arguments;
         if !self.has_feed {
-            history.current =
-                match repeat_request(job.timeout, async || job.client.get_object(name, &key).await).await {
-                    Err(error)
-                        if matches!(
-                            get_error_code(&error),
-                            Some(ErrorCode::NoSuchKey | ErrorCode::NoSuchBucket)
-                        ) =>
-                    {
-                        None
-                    }
-                    result => Some(result?),
-                };
+            let lookup = repeat_request(job.timeout, async || job.client.get_object(name, &key).await);
+            history.current = match Box::pin(lookup).await {
+                Err(error)
+                    if matches!(
+                        get_error_code(&error),
+                        Some(ErrorCode::NoSuchKey | ErrorCode::NoSuchBucket)
+                    ) =>
+                {
+                    None
+                }
+                result => Some(result?),
+            };
         }
         let hold_id = job.reader.interval.generations[0].plan.hold_id;
         let (condition, mutation) = match history.plan_undo(&UndoOptions {

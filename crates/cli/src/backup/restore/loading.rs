@@ -7,20 +7,18 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{KeyHistory, KeySelection, RestoredBucket, Version, resolve_buckets};
 use zonemeta_protocol::{
-    BucketId, BucketUpdate, CreateGarbageHold, Error, ErrorCode, HoldKind, ImportedVersion,
-    MAX_HOLD_DURATION_S, Mutation, Output, Quota, WriteTarget,
+    BucketId, BucketUpdate, CreateGarbageHold, Error, HoldKind, ImportedVersion, MAX_HOLD_DURATION_S,
+    Mutation, Output, WriteTarget,
 };
 
 use super::RestoreJob;
 use crate::backup::floors::{ImportFloors, SourceArguments};
-use crate::backup::{get_error_code, repeat_request};
+use crate::backup::repeat_request;
 use crate::output::print_notice;
 
 /// Of the holds that `admin holds retire-source` releases.
 pub const RESTORE_HOLD_PREFIX: &str = "restore-";
 const CONCURRENT_BUCKET_COUNT: usize = 32;
-/// A key commits one version per round trip, so a longer queue would only time out.
-const CONCURRENT_VERSION_COUNT: usize = 8;
 
 struct TargetBucket {
     creation_token: u64,
@@ -126,50 +124,27 @@ impl RestoreJob<'_> {
         };
         // The clocks that dated the bucket's settings can differ from those of its shards.
         if !target.is_versioned.get() && history.needs_versioning() {
-            self.update_bucket(
-                &bucket.name,
-                BucketUpdate { versioning: Some(true), ..BucketUpdate::default() },
-            )
-            .await?;
+            let update = BucketUpdate { versioning: Some(true), ..BucketUpdate::default() };
+            Box::pin(self.update_bucket(&bucket.name, update)).await?;
             target.is_versioned.set(true);
         }
-        let import_version = async |Version { record, is_delete_marker }| {
+        // A key commits one version per round trip, so concurrent imports would only queue.
+        for Version { record, is_delete_marker } in history.restored.into_values() {
             let mutation = Mutation::Import(Box::new(ImportedVersion {
                 record,
                 is_delete_marker,
                 restore_deleted: true,
             }));
-            let send_request = async || {
-                let result = self
-                    .write_key(target.creation_token, WriteTarget::new(&bucket.name, &key), mutation.clone())
-                    .await;
-                // A process that has finished has set the quota, which the source can have exceeded. This one sets it again.
-                if result.as_ref().is_err_and(|error| get_error_code(error) == Some(ErrorCode::QuotaExceeded))
-                {
-                    self.update_bucket(
-                        &bucket.name,
-                        BucketUpdate { quota: Some(Quota::default()), ..BucketUpdate::default() },
-                    )
-                    .await?;
-                    return Err(Error::new(
-                        ErrorCode::RetryLater,
-                        format!("bucket {:?} still has its quota", bucket.name),
-                    )
-                    .into());
-                }
-                result
-            };
-            match repeat_request(self.timeout, send_request).await? {
+            match self
+                .write_key(target.creation_token, WriteTarget::new(&bucket.name, &key), mutation)
+                .await?
+            {
                 Output::Imported(imported) if imported.is_imported => {
                     self.add_count(|counts| &mut counts.restored_count)
                 }
                 _ => self.add_count(|counts| &mut counts.unchanged_count),
             }
-            Ok(())
-        };
-        stream::iter(history.restored.into_values())
-            .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_VERSION_COUNT, import_version)
-            .await
+        }
+        Ok(())
     }
 }

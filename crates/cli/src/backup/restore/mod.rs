@@ -8,14 +8,16 @@ mod reader;
 
 use std::cell::RefCell;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde::Serialize;
 use zonemeta_backup::Interval;
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::limits::validate_bucket_name;
-use zonemeta_protocol::{Error, ErrorCode, Feature, Mutation, Operation, Output, Timestamp, WriteTarget};
+use zonemeta_protocol::{
+    BucketUpdate, Error, ErrorCode, Feature, Mutation, Operation, Output, Quota, Timestamp, WriteTarget,
+};
 
 pub use self::loading::RESTORE_HOLD_PREFIX;
 use self::reader::BackupReader;
@@ -24,7 +26,7 @@ use super::location::{IDENTITY_NAME, Identity, Location};
 use super::processes::ProcessArguments;
 use super::progress::Progress;
 use super::restorability::check_backup_hold;
-use super::{DEFAULT_TIMEOUT, repeat_request};
+use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient, repeat_request};
 use crate::output::{print_json, print_line, print_notice};
 use crate::scan::parse_time;
 use crate::session::Session;
@@ -191,26 +193,42 @@ impl RestoreJob<'_> {
         ))
     }
 
-    /// Every attempt has the same request ID, so a condition fails only for another client's write.
+    /// Thousands of these futures exist at once, so the rare paths are boxed.
     async fn write_key(
         &self,
         creation_token: u64,
         target: WriteTarget,
         mutation: Mutation,
     ) -> Result<Output> {
-        let mut operation = Operation::WriteToBucket { creation_token, target, mutation: Box::new(mutation) };
-        let send_request = async || {
-            let result = self.client.execute(operation.clone(), self.get_options()).await;
-            if let (
-                Err(Error { request_id: Some(request_id), .. }),
-                Operation::WriteToBucket { target, .. },
-            ) = (&result, &mut operation)
-            {
-                target.request_id = Some(request_id.clone());
+        let operation =
+            Box::new(Operation::WriteToBucket { creation_token, target, mutation: Box::new(mutation) });
+        match self.client.start_operation(Operation::clone(&operation), self.get_options()).await {
+            Ok(output) => Ok(output),
+            Err(error) => Box::pin(self.repeat_write(*operation, error)).await,
+        }
+    }
+
+    /// Keeps the request ID of an attempt that may have committed, so a condition fails only for another client's write.
+    async fn repeat_write(&self, mut operation: Operation, mut error: Error) -> Result<Output> {
+        let deadline = Instant::now() + self.timeout;
+        while Instant::now() < deadline
+            && let Operation::WriteToBucket { target, mutation, .. } = &mut operation
+        {
+            target.request_id = error.request_id.clone().or(target.request_id.take());
+            if error.code == ErrorCode::QuotaExceeded && matches!(**mutation, Mutation::Import(_)) {
+                // A process that has finished has set the quota, which the source can have exceeded. This one sets it again.
+                let update = BucketUpdate { quota: Some(Quota::default()), ..BucketUpdate::default() };
+                self.update_bucket(&target.bucket, update).await?;
+            } else if !is_transient(&error) {
+                break;
             }
-            result
-        };
-        repeat_request(self.timeout, send_request).await
+            tokio::time::sleep(RETRY_DELAY).await;
+            match self.client.execute(operation.clone(), self.get_options()).await {
+                Ok(output) => return Ok(output),
+                Err(next_error) => error = next_error,
+            }
+        }
+        Err(error.into())
     }
 
     fn add_count(&self, select_count: fn(&mut Counts) -> &mut u64) {

@@ -96,7 +96,8 @@ fn undo_a_mass_delete_and_overwrite_and_change_nothing_else() {
 fn undo_the_deletion_and_the_recreation_of_buckets_that_are_newer_than_the_scan() {
     let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
     let client = cluster.connect_http(0);
-    let _backup = spawn_backup(&cluster, directory.path(), "--follow");
+    let proxy = crate::proxy::Proxy::start(&cluster);
+    let _backup = spawn_backup(&cluster, directory.path(), &format!("--follow --endpoint {}", proxy.address));
     wait_for_backup(&cluster, directory.path(), mark_time());
     let keys = Vec::from_iter((0..20).map(|number| format!("key-{number}")));
     for bucket in ["deleted", "recreated"] {
@@ -110,7 +111,11 @@ fn undo_the_deletion_and_the_recreation_of_buckets_that_are_newer_than_the_scan(
     }
     run_line(&cluster, "bucket create recreated").expect_success();
     ["key-0", "key-1", "newer"].into_iter().for_each(|key| _ = put_volume(&client, "recreated", key, 2));
-    let restore = format!("restore {} --as-of {as_of} --delete-newer", directory.path().display());
+    let restore = format!(
+        "restore {} --as-of {as_of} --delete-newer --endpoint {}",
+        directory.path().display(),
+        proxy.address
+    );
     for index in 0..2 {
         run_line(&cluster, &format!("{restore} --process-count 2 --process-index {index}")).expect_success();
     }
