@@ -143,7 +143,7 @@ fn keep_a_version_that_is_restored_during_the_step() {
 #[test]
 fn expire_the_noncurrent_versions_of_a_key_that_is_written_during_every_step() {
     let mut shard = start_shard(true, vec![build_rule("", None, Some(10))]);
-    (1..=200).for_each(|volume_id| _ = shard.put_object("key", &[build_location(volume_id)]));
+    (1..=500).for_each(|volume_id| _ = shard.put_object("key", &[build_location(volume_id)]));
     read_next_step(&mut shard, 11_000);
     while !shard.read_outputs.is_empty() {
         let uuid = shard.generate_uuid();
@@ -154,7 +154,7 @@ fn expire_the_noncurrent_versions_of_a_key_that_is_written_during_every_step() {
             shard.run_read_job(0);
         }
     }
-    assert_eq!(shard.list_garbage(), Vec::from_iter((1..200).map(build_location)));
+    assert_eq!(shard.list_garbage(), Vec::from_iter((1..500).map(build_location)));
 }
 
 #[test]

@@ -18,8 +18,8 @@ use crate::rows::{RECORD_FAMILY, UPLOAD_FAMILY, UploadRow, VERSION_FAMILY, encod
 use crate::upload_reads::read_parts;
 
 const MAX_STEP_ROW_COUNT: u64 = 2048;
-/// The worker evaluates them without a pause.
-const MAX_STEP_EXPIRY_COUNT: usize = 64;
+/// The worker evaluates them without a pause. A loaded worker starts about 20 steps a second, whatever their size.
+const MAX_STEP_EXPIRY_COUNT: usize = 192;
 const MAX_STEP_EXPIRY_BYTES: usize = 256 << 10;
 /// A larger row counts as several.
 const ROW_COST_BYTES: usize = 512;
