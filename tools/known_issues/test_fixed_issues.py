@@ -1,7 +1,6 @@
 """Former expected failures that need real processes."""
 
 import os
-from collections import Counter
 
 import pytest
 from test_known_issues import check_script, run_workload
@@ -9,11 +8,19 @@ from test_known_issues import check_script, run_workload
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root")
 
 
-def test_immediate_retries_leave_no_second_without_a_success(tmp_path):
-    success_counts = Counter()
-    for row in run_workload("congestion-immediate", tmp_path)["seconds"]:
-        success_counts[row["second"]] += row["succeeded"]
-    assert min(success_counts.values()) > 0
+@pytest.mark.parametrize("proxy_options", [[], ["--proxies", "3"]])
+def test_application_retries_keep_half_of_the_throughput_and_recover(tmp_path, proxy_options):
+    rows = run_workload("congestion-application", tmp_path, "--duration-s", "33", *proxy_options)["seconds"]
+    # With backoff, about 2,500 operations succeed in each second of the surge.
+    assert sum(row["succeeded"] for row in rows if 10 <= row["second"] < 25) >= 15 * 2500 / 2
+    later_rows = [row for row in rows if row["second"] >= 30]
+    assert sum(row["succeeded"] for row in later_rows) >= 0.99 * sum(row["offered"] for row in later_rows)
+
+
+@pytest.mark.parametrize("proxy_options", [[], ["--proxies", "3"]])
+def test_partition_during_surge_leaves_every_shard_writable_within_ten_seconds(tmp_path, proxy_options):
+    report = run_workload("congestion-partition", tmp_path, "--duration-s", "27", *proxy_options)
+    assert report["faults"][0]["all_shards_writable_s"] <= 10
 
 
 def test_proxies_keep_serving_on_a_congested_network(tmp_path):

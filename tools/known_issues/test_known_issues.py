@@ -60,20 +60,6 @@ def test_congestion_fails_under_one_percent(tmp_path):
     assert totals["succeeded"] >= 0.99 * totals["offered"]
 
 
-def test_proxies_serve_immediate_retries_on_a_congested_network(tmp_path):
-    rows = run_workload("congestion-immediate", tmp_path, "--proxies", "3", "--duration-s", "14")["seconds"]
-    # The network carries over 2,000 operations/s, and 10,800 are offered from second 10 on.
-    assert sum(row["succeeded"] for row in rows if row["second"] >= 12) >= 2 * 500
-
-
-def test_partition_during_surge_ends_within_ten_seconds(tmp_path):
-    workload = (Path(__file__).parents[2] / "workloads" / "congestion-immediate.toml").read_text()
-    (tmp_path / "partition.toml").write_text(workload + '[[faults]]\nat_s = 13\naction = "partition"\nzone = 0\n')
-    rows = run_workload(tmp_path / "partition", tmp_path / "output", "--duration-s", "24")["seconds"]
-    # After a zone's power loss instead, nearly all 10,800 operations of this second succeed.
-    assert sum(row["succeeded"] for row in rows if row["second"] == 23) >= 0.9 * 10_800
-
-
 def test_rebuild_from_capped_disks_fails_under_one_per_mille(tmp_path):
     report = run_workload("rebuild-capped-disks", tmp_path, "--nodes", "3", "--sample-keys", "512")
     failover_end_s = report["faults"][0]["at_s"] + 2

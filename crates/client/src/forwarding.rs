@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_protocol::{ClusterMap, Error, MonotonicTime, Now, Operation, Output, Rejection, Reply};
+use zonemeta_protocol::{
+    ClusterMap, Error, ErrorCode, MonotonicTime, Now, Operation, Output, Rejection, Reply,
+};
 
 use crate::client::Client;
 use crate::clock::read_clocks;
@@ -12,6 +14,12 @@ use crate::options::Options;
 
 /// Sends the caller to its next proxy. As the answer to a ping, it also applies to the operations in progress.
 pub const PROXY_REFUSAL: Rejection = Rejection::Overloaded { retry_after_ms: 1 };
+
+/// Returns the code of the error with which a proxy has finished an operation.
+pub(crate) fn find_proxy_error(reply: &Reply) -> Option<ErrorCode> {
+    let Reply::Executed(result) = reply else { return None };
+    result.as_ref().as_ref().err().map(|error| error.code)
+}
 
 /// Receives the replies to `RequestBody::Execute`, in which the record of a lookup stays packed.
 pub trait ReplySink: Send + Sync {

@@ -13,7 +13,7 @@ pub(crate) const PING_REQUEST_ID: u64 = 0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct PeerIndex(pub u32);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum RouteKey {
     /// Any seed endpoint until the map is known, then any node, with the other endpoints as a fallback.
     AnyNode,

@@ -47,7 +47,15 @@ pub enum Caller {
     Traffic {
         is_write: bool,
         is_bucket_missing: bool,
+        repetition: Option<Box<Repetition>>,
     },
+}
+
+/// A call that the application repeats at once if it fails.
+pub struct Repetition {
+    pub operation: Operation,
+    pub options: Options,
+    pub remaining_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -221,7 +229,19 @@ impl World {
                     Caller::Backup(index) => self.record_backup_result(index, result),
                     Caller::Reconfiguration => {}
                     Caller::Probe => self.clients.probe_results.push((self.queue.get_time(), result)),
-                    Caller::Traffic { is_write, is_bucket_missing } => {
+                    Caller::Traffic { is_write, is_bucket_missing, repetition: Some(mut repetition) }
+                        if repetition.remaining_count > 0
+                            && result.as_ref().is_err_and(|error| {
+                                matches!(error.code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown)
+                            }) =>
+                    {
+                        repetition.remaining_count -= 1;
+                        let (operation, options) = (repetition.operation.clone(), repetition.options);
+                        let caller =
+                            Caller::Traffic { is_write, is_bucket_missing, repetition: Some(repetition) };
+                        self.submit_operation(client, operation, options, caller);
+                    }
+                    Caller::Traffic { is_write, is_bucket_missing, .. } => {
                         let counts = &mut self.clients.traffic_results[usize::from(is_write)];
                         match result.map_err(|error| error.code) {
                             Ok(_) | Err(ErrorCode::NoSuchKey) => counts.succeeded += 1,

@@ -180,9 +180,9 @@ fn keep_serving_when_machines_run_out_of_packets() {
 }
 
 /// In the fifth second of a twelvefold load, more operations must succeed than before it.
-fn check_surge_with_immediate_retries(node_count: usize) {
+fn check_surge_with_application_retries(node_count: usize) {
     let report = run_with_flags(&format!(
-        "--nodes {node_count} --clients {} --shard-rate 6 --surge-factor 12 --immediate-retries \
+        "--nodes {node_count} --clients {} --shard-rate 6 --surge-factor 12 --application-retries \
          --packet-rate 2000 --message-us 0 --before-s 1 --cut-s 5 --after-s 0",
         60 * node_count
     ));
@@ -192,24 +192,39 @@ fn check_surge_with_immediate_retries(node_count: usize) {
 }
 
 #[test]
-fn keep_serving_immediate_retries_on_nine_nodes() {
-    check_surge_with_immediate_retries(9);
+fn keep_serving_application_retries_on_nine_nodes() {
+    check_surge_with_application_retries(9);
 }
 
 #[test]
-fn keep_serving_immediate_retries_on_18_nodes() {
-    check_surge_with_immediate_retries(18);
+fn keep_serving_application_retries_on_18_nodes() {
+    check_surge_with_application_retries(18);
 }
 
-/// The network carries the normal load, but not four attempts of each operation. journal/immediate-retries-collapse.md has the attempts to fix it.
+/// The network carries the normal load, but not four calls for each operation.
 #[test]
-#[should_panic(expected = "the retries sustain the queue")]
-fn known_issue_keep_timing_out_after_immediate_retries_on_a_full_network() {
+fn recover_from_application_retries_on_a_full_network() {
     let report = run_with_flags(
-        "--nodes 9 --clients 540 --shard-rate 6 --surge-factor 12 --immediate-retries \
+        "--nodes 9 --clients 540 --shard-rate 6 --surge-factor 12 --application-retries \
          --packet-rate 900 --message-us 0 --before-s 4 --cut-s 2 --after-s 14",
     );
-    assert_eq!(compute_success_ratio(&report.seconds[..4]), 1.0);
+    assert!(compute_success_ratio(&report.seconds[..4]) >= 0.99, "{:?}", &report.seconds[..4]);
     let success_ratio = compute_success_ratio(&report.seconds[17..]);
     assert!(success_ratio >= 0.99, "the retries sustain the queue: success_ratio is {success_ratio}");
+}
+
+#[test]
+fn lose_at_most_the_share_of_one_slow_machine_in_21() {
+    for slowdown_factor in [4, 25] {
+        let report = run_with_flags(&format!(
+            "--nodes 21 --clients 1000 --slow-percent 4 --sudden-slowdown --slowdown-factor {slowdown_factor} \
+             --surge-factor 1 --application-retries --before-s 0 --cut-s 8 --after-s 0"
+        ));
+        let [initial_ratio, later_ratio] =
+            [0..3, 3..8].map(|seconds| compute_success_ratio(&report.seconds[seconds]));
+        assert!(
+            initial_ratio >= 20.0 / 21.0 && later_ratio >= 0.999,
+            "slowdown_factor={slowdown_factor}: success ratios are {initial_ratio} and {later_ratio}"
+        );
+    }
 }

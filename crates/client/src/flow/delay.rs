@@ -44,7 +44,10 @@ pub(crate) struct DelayEstimator {
     pub mean: Delays,
     /// The lowest queueing delay of that round and of the answer before it, which all their paths may share.
     pub shared_delay: Duration,
+    /// The mean queueing delay of that round, in which a long delay has no extra weight, and counts up to 500 ms.
+    pub unweighted_delay: Duration,
     sum: Delays,
+    unweighted_sum: Duration,
     sample_count: u32,
     min_queueing_delay: Duration,
     round_started_at: MonotonicTime,
@@ -56,6 +59,7 @@ impl DelayEstimator {
         self.sum.latency += sample.latency;
         self.sum.round_trip += sample.round_trip;
         self.sum.queueing_delay += self.weigh_delay(sample.queueing_delay);
+        self.unweighted_sum += sample.queueing_delay.min(5 * TARGET_DELAY);
         self.sample_count += 1;
         self.min_queueing_delay = self.min_queueing_delay.min(sample.queueing_delay);
         let round_duration = now - self.round_started_at;
@@ -68,6 +72,7 @@ impl DelayEstimator {
                 round_trip: self.sum.round_trip / self.sample_count,
                 queueing_delay: self.sum.queueing_delay / self.sample_count,
             },
+            unweighted_delay: self.unweighted_sum / self.sample_count,
             shared_delay: self.min_queueing_delay,
             min_queueing_delay: sample.queueing_delay,
             round_started_at: now,

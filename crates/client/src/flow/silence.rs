@@ -47,12 +47,6 @@ impl SilenceBackoff {
         }
     }
 
-    /// Whether the latest answers are late, and with a request to `zone_index` several zones owe one.
-    pub fn may_show_shared_queue(&self, now: MonotonicTime, zone_index: usize) -> bool {
-        (self.spans_zones || zone_index != self.last_zone_index)
-            && self.unanswered_since.is_some_and(|since| now - since > self.distance + TARGET_DELAY / 4)
-    }
-
     /// Whether a request that was sent well after `sent_at` has been answered.
     pub fn is_overtaken(&self, sent_at: MonotonicTime) -> bool {
         self.answered_sent_at > sent_at + TARGET_DELAY / 2

@@ -9,6 +9,7 @@ use zonemeta_protocol::{
 use super::slot_index::SlotIndex;
 use crate::errors::build_retry_later;
 use crate::flow::budget::Budget;
+use crate::flow::starvation::StarvationKey;
 use crate::keys::{CopyKey, LookupKey, OperationKey, PeerIndex, RouteKey};
 use crate::options::{AttemptCounts, Options, RetryPolicy};
 use crate::timer_wheel::TimerKey;
@@ -222,8 +223,7 @@ impl Call {
             && !self.is_ambiguous()
     }
 
-    /// Returns the key of `Router::rejection_times`.
-    pub fn get_starvation_key(&self) -> (RouteKey, u32) {
+    pub fn get_starvation_key(&self) -> StarvationKey {
         (self.route_key, if let CallRequest::Forwarded(key_hash, _) = self.request { key_hash } else { 0 })
     }
 

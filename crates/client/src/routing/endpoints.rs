@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use zonemeta_protocol::{ErrorCode, MonotonicTime, Operation, ProxyRouting, Reply, RequestBody};
+use zonemeta_protocol::{MonotonicTime, Operation, ProxyRouting, RequestBody};
 
 use super::call::CallRequest;
 use super::copies::RequestCopy;
@@ -202,17 +202,12 @@ impl Router {
     }
 
     /// Leaves a proxy at which an operation has failed. It may be cut off from that shard, or its own path congested.
-    pub(super) fn check_proxy_reply(&mut self, copy: RequestCopy, reply: &Reply) {
-        if let Reply::Executed(result) = reply
-            && let Err(error) = &**result
-            && matches!(error.code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown)
-        {
-            self.leave_proxy(copy.peer);
-            // A change of the address repeats all calls in progress, so a rejection for overload must cause none.
-            let timeout = self.calls[copy.call].options.timeout;
-            if self.get_time() - copy.sent_at >= timeout / 2 && !self.core_context.window.is_congested() {
-                self.change_proxy_address(copy.peer, false);
-            }
+    pub(super) fn handle_proxy_failure(&mut self, copy: RequestCopy) {
+        self.leave_proxy(copy.peer);
+        // A change of the address repeats all calls in progress, so a rejection for overload must cause none.
+        let timeout = self.calls[copy.call].options.timeout;
+        if self.get_time() - copy.sent_at >= timeout / 2 && !self.core_context.window.is_congested() {
+            self.change_proxy_address(copy.peer, false);
         }
     }
 }

@@ -12,7 +12,7 @@ use super::peers::{Escalation, MIN_REQUESTS_PER_PING};
 use super::router::Router;
 use crate::effects::{ConnectionId, Disconnect, Effect};
 use crate::errors::build_retry_later;
-use crate::forwarding::PROXY_REFUSAL;
+use crate::forwarding::{PROXY_REFUSAL, find_proxy_error};
 use crate::keys::{CallKey, CopyKey, PING_REQUEST_ID, PeerIndex, RouteKey};
 use crate::options::RetryPolicy;
 
@@ -36,11 +36,13 @@ impl Router {
             sent_at.is_some_and(|sent_at| self.is_answer_outdated(peer, sent_at, &response));
         self.peers[peer].responded_at = self.get_time();
         if let Some(sent_at) = sent_at {
-            self.peers.measure_delays(&mut self.core_context, peer, sent_at, &response);
+            let is_abandoned = copy.is_none() && response.id != PING_REQUEST_ID;
+            self.peers.measure_delays(&mut self.core_context, peer, sent_at, &response, is_abandoned);
         } else if response.id != PING_REQUEST_ID && self.is_far_behind(peer) {
             // Answers to abandoned requests would otherwise keep the peer from becoming suspect.
             return;
         }
+        self.release_abandoned_copies(peer);
         if copy.is_some() {
             self.remove_copy(copy_key, matches!(response.result, Err(Rejection::Indeterminate)));
         }
@@ -152,6 +154,9 @@ impl Router {
                 self.close_peer(peer);
             }
         }
+        if self.peers.is_suspect(peer) {
+            self.release_abandoned_copies(peer);
+        }
     }
 
     pub(super) fn close_peer(&mut self, peer: PeerIndex) {
@@ -165,6 +170,7 @@ impl Router {
         let is_lost = disconnect == Disconnect::Lost;
         let is_redial = self.peers[peer].suspect_since.is_some() && self.peers[peer].established_at.is_none();
         self.peers.record_disconnect(&mut self.core_context, peer, disconnect);
+        self.release_abandoned_copies(peer);
         let copies = self.copies.list_peer_copies(peer);
         copies.iter().for_each(|&(copy_key, _)| self.remove_copy(copy_key, is_lost));
         for (_, copy) in copies {
@@ -213,8 +219,15 @@ impl Router {
     }
 
     fn handle_reply(&mut self, copy: RequestCopy, reply: Reply, is_from_leader: bool) {
-        self.check_proxy_reply(copy, &reply);
+        let has_failed =
+            matches!(find_proxy_error(&reply), Some(ErrorCode::RetryLater | ErrorCode::OutcomeUnknown));
+        if has_failed {
+            self.handle_proxy_failure(copy);
+        }
         self.record_service(copy, is_from_leader);
+        if !has_failed {
+            self.rejections.record_success(self.calls[copy.call].get_starvation_key());
+        }
         self.finish_call(copy.call, Ok(reply));
     }
 
@@ -348,10 +361,7 @@ impl Router {
             && self.peers[peer].answered_sent_at > unanswered_since
         {
             // A relaying member takes precedence over the route's choice, and stays until it is replaced.
-            // Behind a long queue, answers overtake each other, and a further connection would lengthen it.
-            let is_queued =
-                call.options.retry == RetryPolicy::Immediate && self.core_context.window.has_entry_node();
-            match route.filter(|_| call.relaying_peer == Some(peer) && !is_queued) {
+            match route.filter(|_| call.relaying_peer == Some(peer)) {
                 Some(route) => {
                     self.calls[key].relaying_peer = Some(route.select_next_peer(&self.peers, peer))
                 }

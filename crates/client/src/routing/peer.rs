@@ -47,6 +47,8 @@ pub(super) struct Peer {
     /// For a seed: how long a dial must be silent before it changes its IP address. Zero after an answer.
     pub min_dial_duration: Duration,
     pub outstanding_count: u32,
+    /// The unanswered copies of finished calls that still count toward the window.
+    pub abandoned_count: u32,
     /// Set while an answer is due: when the peer last answered, or when the wait began.
     pub silent_since: Option<MonotonicTime>,
     /// Set while the silence has a ping.

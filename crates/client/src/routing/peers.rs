@@ -7,13 +7,14 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use rand::RngExt;
-use zonemeta_protocol::{MonotonicTime, NodeInfo, Request, RequestBody, Response};
+use zonemeta_protocol::{ErrorCode, MonotonicTime, NodeInfo, Request, RequestBody, Response};
 
 use super::peer::Peer;
 use super::zone::Zone;
 use crate::effects::{ConnectionId, CoreContext, Disconnect, Effect, Timer};
 use crate::flow::budget::TOKENS_PER_DIAL;
 use crate::flow::delay::{Delays, EMPTY_QUEUE_DELAY, MAX_ROUND_TRIP, RecentDelay, TARGET_DELAY};
+use crate::forwarding::find_proxy_error;
 use crate::keys::{PING_REQUEST_ID, PeerIndex, RouteKey};
 use crate::options::CoreSettings;
 
@@ -34,6 +35,9 @@ const MIN_CALLS_PER_REDIAL: u32 = 64;
 const MAX_PINGS_PER_CONNECTION: u32 = 5;
 /// An answer that is delayed this much longer than those of other nodes has waited for an outage.
 const MIN_OUTAGE_DELAY: Duration = Duration::from_secs(1);
+/// A *wasted* answer, which has outlived its call or is a proxy's `retry_later`, takes as many packets as a result. Its
+/// queueing delay counts this many times, so that such answers cannot fill a queue. Without a queue, that has no effect.
+const WASTED_ANSWER_WEIGHT: u32 = 4;
 
 #[derive(Clone, Copy)]
 pub(super) enum Escalation {
@@ -48,8 +52,6 @@ pub(super) struct Peers {
     /// Of the latest operation.
     pub attempt_timeout: Duration,
     pub are_proxies: bool,
-    /// The number of peers with outstanding requests.
-    busy_count: usize,
     dial_count: u64,
     ping_after: Duration,
     suspect_after: Duration,
@@ -77,7 +79,6 @@ impl Peers {
             zones: Vec::new(),
             attempt_timeout: Duration::ZERO,
             are_proxies: false,
-            busy_count: 0,
             dial_count: 0,
             ping_after: settings.ping_after.max(Duration::from_millis(1)),
             suspect_after: settings.suspect_after,
@@ -110,10 +111,6 @@ impl Peers {
         self.zones[self[index].zone_index].answered_at
     }
 
-    pub fn get_busy_count(&self) -> usize {
-        self.busy_count
-    }
-
     pub fn get_max_distance(&self) -> Duration {
         self.zones.iter().map(|zone| zone.distance.get_distance(Duration::ZERO)).max().unwrap_or_default()
     }
@@ -140,7 +137,6 @@ impl Peers {
 
     /// Each call needs a later call of [`Peers::release_request`].
     pub fn send_request(&mut self, core_context: &mut CoreContext, index: PeerIndex, request: Request) {
-        self.busy_count += usize::from(self[index].outstanding_count == 0);
         self[index].outstanding_count += 1;
         self.transmit_request(core_context, index, request);
     }
@@ -150,7 +146,6 @@ impl Peers {
         peer.outstanding_count -= 1;
         if peer.outstanding_count == 0 {
             peer.held_until = MonotonicTime::default();
-            self.busy_count -= 1;
         }
     }
 
@@ -257,6 +252,7 @@ impl Peers {
         index: PeerIndex,
         sent_at: MonotonicTime,
         response: &Response,
+        is_abandoned: bool,
     ) {
         let now = core_context.now.monotonic;
         let latency = now - sent_at;
@@ -276,17 +272,10 @@ impl Peers {
         let interval = Duration::from_millis(response.request_interval_ms.into());
         let expected_delay = distance + interval.saturating_sub(answer_gap / 4);
         let queueing_delay = round_trip.saturating_sub(expected_delay + core_context.get_local_delay());
-        let sample = Delays { latency, round_trip, queueing_delay };
-        if let Some(entry_node) = core_context.window.get_entry_node() {
-            let entry_peer = &self[entry_node.peer];
-            // One node without a queue must not spread the requests over all the others again.
-            if entry_node.peer == index || entry_peer.outstanding_count == 0 {
-                core_context.window.record_network_state(sent_at, sample, interval);
-            } else if entry_peer.responded_at <= entry_node.selected_at {
-                // It may have failed. A slow disk elsewhere looks like a queue until its answer arrives.
-                core_context.window.release_entry_node(sample, interval);
-            }
-        }
+        let is_wasted = is_abandoned
+            || response.result.as_ref().ok().and_then(find_proxy_error) == Some(ErrorCode::RetryLater);
+        let weight = if is_wasted { WASTED_ANSWER_WEIGHT } else { 1 };
+        let sample = Delays { latency, round_trip, queueing_delay: weight * queueing_delay };
         // A handshake mostly waits for processors, and has its own limit. Only a very slow one shows a queue.
         if has_handshake && queueing_delay < HANDSHAKE_ROUND_TRIP_COUNT * (distance + 2 * TARGET_DELAY) {
             core_context.window.silence.record_answer(sent_at, latency);
@@ -421,12 +410,8 @@ impl Peers {
                 Escalation::Suspect,
             ),
         };
-        let has_zone_failure = self.zones[peer.zone_index].failure_count > 0;
-        let earliest_time = core_context.window.get_escalation_time(
-            silent_since,
-            peer.suspect_since.is_some(),
-            has_zone_failure,
-        );
+        let earliest_time =
+            core_context.window.get_escalation_time(silent_since, peer.suspect_since.is_some());
         Some(((silent_since + timeout).max(earliest_time), escalation))
     }
 

@@ -10,7 +10,6 @@ use super::copies::RequestCopy;
 use super::dispatch::MAX_PROBED_MEMBER_COUNT;
 use super::router::Router;
 use crate::keys::{CallKey, PeerIndex, RouteKey};
-use crate::options::RetryPolicy;
 
 /// With backoff, these attempts take about two seconds, in which a new shard reaches the maps of the nodes.
 const UNKNOWN_SHARD_ATTEMPT_COUNT: u32 = 8;
@@ -143,15 +142,6 @@ impl Router {
                 if is_unknown_to_node && self.routes.find_route(route_key).is_none() =>
             {
                 Error::invalid_argument(format!("shard_id is {shard_id}; expected a shard that status lists"))
-            }
-            _ if call.options.retry == RetryPolicy::Immediate
-                && call.relaying_peer == Some(copy.peer)
-                && self
-                    .routes
-                    .find_route(route_key)
-                    .is_some_and(|route| !route.members.contains(&copy.peer)) =>
-            {
-                return self.handle_relay_refusal(copy);
             }
             // The node knows no more than this client, or does not have its replica yet.
             _ => return self.handle_redirect(copy, None),

@@ -17,7 +17,9 @@ use super::search::Search;
 use super::slot_index::SlotIndex;
 use super::waiters::WindowWaiters;
 use crate::effects::{CoreContext, Timer};
-use crate::keys::{CallKey, CopyKey, RouteKey};
+use crate::flow::backlog::Backlog;
+use crate::flow::starvation::{RejectionHistory, StarvationKey};
+use crate::keys::{CallKey, CopyKey, PeerIndex, RouteKey};
 use crate::options::CoreSettings;
 use crate::prefetch::PrefetchingMap;
 use crate::timer_wheel::TimerKey;
@@ -37,12 +39,14 @@ pub(crate) struct Router {
     /// Waiting calls to dispatch before the current input ends. A queue avoids recursion.
     pub(super) resumed_calls: VecDeque<CallKey>,
     pub(super) window_waiters: WindowWaiters,
+    /// At most one call per starved key, by the start of its starvation. It may have finished.
+    pub(super) starved_waiters: BTreeMap<(MonotonicTime, StarvationKey), CallKey>,
+    pub(super) backlog: Backlog,
     pub(super) window_timer: TimerKey,
     pub(super) next_endpoint_probe_at: MonotonicTime,
     /// The client's own calls that may start another attempt.
     pub(super) shared_calls: BTreeSet<CallKey>,
-    /// For each route and forwarded key hash, when the window first rejected a call after it last admitted one.
-    pub(super) rejection_times: FxHashMap<(RouteKey, u32), MonotonicTime>,
+    pub(super) rejections: RejectionHistory,
     /// By `Call::token_number`.
     pub(super) token_waiters: BTreeMap<u64, CallKey>,
 }
@@ -63,11 +67,13 @@ impl Router {
             searches: FxHashMap::default(),
             resumed_calls: VecDeque::new(),
             window_waiters: WindowWaiters::default(),
+            starved_waiters: BTreeMap::new(),
+            backlog: Backlog::default(),
             window_timer: TimerKey::default(),
             next_endpoint_probe_at: MonotonicTime::default(),
             shared_calls: BTreeSet::new(),
             ping_slot: None,
-            rejection_times: FxHashMap::default(),
+            rejections: RejectionHistory::default(),
             token_waiters: BTreeMap::new(),
         }
     }
@@ -117,6 +123,18 @@ impl Router {
             let copy = self.copies[copy_key];
             self.peers[copy.peer].timed_request.get_or_insert((copy_key.data().as_ffi(), copy.sent_at));
             self.remove_copy(copy_key, true);
+            // The copy may still be in a queue, so the application's repetition of the call must not add another.
+            if !self.peers.is_suspect(copy.peer) {
+                self.core_context.window.add_request(self.core_context.now.monotonic);
+                self.peers[copy.peer].abandoned_count += 1;
+            }
+        }
+    }
+
+    /// Call when the peer answers, becomes suspect or disconnects. One of these follows every request.
+    pub(super) fn release_abandoned_copies(&mut self, peer: PeerIndex) {
+        for _ in 0..std::mem::take(&mut self.peers[peer].abandoned_count) {
+            self.core_context.window.remove_request(self.core_context.now.monotonic);
         }
     }
 

@@ -1,6 +1,7 @@
 //! The calls that wait for the window. Buckets take turns, so one bucket's surge rejects only its own calls.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{BucketId, MonotonicTime};
@@ -10,8 +11,9 @@ use crate::keys::CallKey;
 #[derive(Clone, Copy)]
 pub(super) struct Waiter {
     pub call: CallKey,
-    /// Applies under congestion only.
-    pub latest_start_at: MonotonicTime,
+    pub queued_at: MonotonicTime,
+    /// The time that the call had left then.
+    pub timeout: Duration,
 }
 
 #[derive(Default)]
@@ -21,8 +23,6 @@ pub(super) struct WindowWaiters {
     /// The keys of `queues`, in order of service.
     order: VecDeque<BucketId>,
     waiter_count: usize,
-    /// Of the latest result of [`WindowWaiters::select_waiter`], in its queue.
-    selected_index: usize,
 }
 
 impl WindowWaiters {
@@ -43,14 +43,6 @@ impl WindowWaiters {
         }
         queue.push_back(waiter);
         self.waiter_count += 1;
-    }
-
-    /// Returns another waiter at each call: of `bucket_id`, or else of the bucket whose turn it is.
-    pub fn select_waiter(&mut self, bucket_id: BucketId) -> Option<&mut Waiter> {
-        let bucket_id = if self.queues.contains_key(&bucket_id) { bucket_id } else { *self.order.front()? };
-        let queue = self.queues.get_mut(&bucket_id)?;
-        self.selected_index = (self.selected_index + 1) % queue.len();
-        queue.get_mut(self.selected_index)
     }
 
     /// Returns the waiters of the bucket whose turn it is.

@@ -1,5 +1,7 @@
 //! A fleet of clients on a network that is short of packets.
 
+use std::collections::BTreeSet;
+
 use crate::fleet::*;
 use crate::harness::*;
 
@@ -13,6 +15,10 @@ const SETTINGS: FleetSettings = FleetSettings {
     overload_ops_per_s: 27_000,
     overload_seconds: 20..30,
     duration_s: 33,
+    has_application_retries: false,
+    has_probes: false,
+    stall_gap_ms: None,
+    service_time_ms: 0,
 };
 const CAPACITY_OPS_PER_S: u64 = 2666;
 
@@ -39,6 +45,63 @@ fn keep_throughput_under_overload_and_recover_after_it() {
             seconds[31..].iter().all(|counts| counts.succeeded == counts.offered),
             "{settings:?}: {seconds:?}"
         );
+    }
+}
+
+#[test]
+fn keep_throughput_and_recover_when_applications_repeat_failed_calls_at_once() {
+    for overload_ops_per_s in [10_800, 27_000] {
+        let seconds = run_fleet(&FleetSettings {
+            overload_ops_per_s,
+            has_application_retries: true,
+            duration_s: 35,
+            ..SETTINGS
+        });
+        let succeeded_count: u64 = seconds[20..30].iter().map(|counts| counts.succeeded).sum();
+        assert!(succeeded_count > 7 * CAPACITY_OPS_PER_S, "{seconds:?}");
+        assert!(seconds[32..].iter().all(|counts| counts.succeeded == counts.offered), "{seconds:?}");
+    }
+}
+
+/// An equal share of the network would take client 0 ten seconds for one request to each shard.
+#[test]
+fn reach_every_shard_from_one_client_while_others_overload_the_network() {
+    for has_application_retries in [false, true] {
+        let seconds = run_fleet(&FleetSettings {
+            node_count: 48,
+            overload_ops_per_s: 10_800,
+            overload_seconds: 40..60,
+            duration_s: 60,
+            has_application_retries,
+            has_probes: true,
+            ..SETTINGS
+        });
+        for interval in seconds[43..].windows(7) {
+            let slots = BTreeSet::from_iter(interval.iter().flat_map(|counts| &counts.probed_slots));
+            assert_eq!(slots.len(), 48, "has_application_retries={has_application_retries}: {interval:?}");
+        }
+    }
+}
+
+/// The clients' host loses a fifth or a third of its time, and its queue has the capacity to catch up.
+#[test]
+fn delay_calls_through_stalls_of_the_host_instead_of_rejecting_them() {
+    for stall_gap_ms in [1000, 500] {
+        let seconds = run_fleet(&FleetSettings {
+            client_count: 15,
+            node_count: 60,
+            packets_per_s: 40_000,
+            background_packets_per_s: 0,
+            ops_per_s: 5000,
+            overload_ops_per_s: 5000,
+            overload_seconds: 5..45,
+            duration_s: 45,
+            stall_gap_ms: Some(stall_gap_ms),
+            service_time_ms: 25,
+            ..SETTINGS
+        });
+        let failed_count: u64 = seconds[5..].iter().map(|counts| counts.offered - counts.succeeded).sum();
+        assert!(failed_count < 40 * 5000 / 1000, "stall_gap_ms={stall_gap_ms}: {seconds:?}");
     }
 }
 

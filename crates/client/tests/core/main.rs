@@ -3,7 +3,6 @@
 mod buckets;
 mod congestion;
 mod deletion;
-mod entry_node;
 mod failover;
 mod fleet;
 mod garbage;
@@ -17,5 +16,6 @@ mod retries;
 mod shared_calls;
 mod status;
 mod traffic;
+mod varying_delay;
 mod verification;
 mod wide_listings;

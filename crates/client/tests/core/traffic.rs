@@ -1,6 +1,5 @@
 //! Trouble must not multiply what one client sends, nor delay its healthy shards.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use crate::harness::*;
@@ -352,9 +351,9 @@ fn keep_the_window_of_a_light_client_open_when_many_nodes_are_slow() {
 
 #[test]
 fn admit_every_shard_of_a_periodic_burst_under_congestion() {
-    let (mut harness, mut request_counts) = (Harness::new_large(), [0; 12]);
+    let (mut harness, mut request_counts) = (Harness::new_large(), [0; 24]);
     for elapsed_ms in 0..60_000 {
-        for shard_id in (1..=12).filter(|_| elapsed_ms % 1000 == 0) {
+        for shard_id in (1..=24).filter(|_| elapsed_ms % 1000 == 0) {
             harness
                 .submit_with_options(build_shard_read(shard_id), build_options(500, 4, RetryPolicy::Backoff));
         }
@@ -373,145 +372,4 @@ fn admit_every_shard_of_a_periodic_burst_under_congestion() {
     }
     assert!(request_counts.iter().sum::<u32>() < 300, "the window rejected too little: {request_counts:?}");
     assert!(request_counts.iter().all(|&count| count >= 3), "{request_counts:?}");
-}
-
-fn submit_immediate_reads(harness: &mut Harness, shard_ids: RangeInclusive<u16>, gap_ms: u64) {
-    for shard_id in shard_ids {
-        harness
-            .submit_with_options(build_shard_read(shard_id), build_options(500, 4, RetryPolicy::Immediate));
-        harness.advance_time(gap_ms);
-    }
-}
-
-/// Returns a client whose reads of the shards 1 to 6 are unanswered.
-fn start_surge() -> Harness {
-    let mut harness = Harness::new_large();
-    (1..=9).for_each(|shard_id| harness.submit(build_shard_read(shard_id)));
-    harness.answer_live_nodes();
-    harness.advance_time(10);
-    submit_immediate_reads(&mut harness, 1..=6, 30);
-    harness
-}
-
-/// Answers the entry node's latest request, and forgets the others.
-fn answer_latest_request(harness: &mut Harness, response: Response) {
-    let Sent { connection, request, .. } = harness.requests.pop_back().unwrap();
-    harness.requests.clear();
-    harness.core.handle_response(harness.get_now(), connection, Response { id: request.id, ..response });
-    harness.drain_effects();
-}
-
-#[test]
-fn leave_the_entry_node_if_it_is_congested_or_reports_no_queue() {
-    for (congested_node, delay_ms, request_interval_ms, expected_nodes) in [
-        (None, 100, 36, [2; 4]),
-        (None, 250, 26, [2; 4]),
-        (None, 100, 26, [3, 4, 5, 7]),
-        (Some(NodeId(2)), 100, 36, [3; 4]),
-    ] {
-        let mut harness = start_surge();
-        harness.advance_time(delay_ms);
-        answer_latest_request(
-            &mut harness,
-            Response { congested_node, request_interval_ms, ..Response::new(0, NOT_FOUND) },
-        );
-        for shard_ids in [3..=5, 7..=7] {
-            submit_immediate_reads(&mut harness, shard_ids, 0);
-        }
-        assert!(harness.requests.iter().map(|sent| sent.node).eq(expected_nodes), "{:?}", harness.requests);
-    }
-}
-
-#[test]
-fn keep_the_entry_node_after_a_timely_answer_that_reports_a_queue() {
-    let mut harness = start_surge();
-    submit_immediate_reads(&mut harness, 7..=7, 0);
-    answer_latest_request(&mut harness, Response { request_interval_ms: 36, ..Response::new(0, NOT_FOUND) });
-    submit_immediate_reads(&mut harness, 7..=9, 0);
-    assert!(harness.requests.iter().map(|sent| sent.node).eq([2; 3]), "{:?}", harness.requests);
-}
-
-/// Node 1 waits for its disk, and node 2 has failed. The network has no queue.
-#[test]
-fn leave_a_silent_entry_node_once_another_node_answers_without_a_queue() {
-    let mut harness = Harness::new_large();
-    (1..=9).for_each(|shard_id| harness.submit(build_shard_read(shard_id)));
-    harness.answer_live_nodes();
-    harness.advance_time(10);
-    submit_immediate_reads(&mut harness, 1..=3, 30);
-    assert!(harness.requests.iter().map(|sent| sent.node).eq([1, 2, 2]), "{:?}", harness.requests);
-    harness.requests.truncate(1);
-    answer_latest_request(&mut harness, Response { service_time_ms: 90, ..Response::new(0, NOT_FOUND) });
-    submit_immediate_reads(&mut harness, 6..=7, 0);
-    assert!(harness.requests.iter().map(|sent| sent.node).eq(6..=7), "{:?}", harness.requests);
-}
-
-#[test]
-fn limit_the_connections_in_use_while_the_entry_node_refuses_relays() {
-    let mut harness = start_surge();
-    let (mut attempt_count, mut nodes) = (0, std::collections::BTreeSet::new());
-    for round in 0..40 {
-        submit_immediate_reads(&mut harness, 3..=9, 0);
-        harness.advance_time(160 + round % 3 * 40);
-        nodes.clear();
-        for Sent { node, connection, request, .. } in std::mem::take(&mut harness.requests) {
-            let result = if node == 2 { Err(Rejection::WrongShard(Vec::new())) } else { NOT_FOUND };
-            let response = Response { request_interval_ms: 36, ..Response::new(request.id, result) };
-            harness.core.handle_response(harness.get_now(), connection, response);
-            harness.drain_effects();
-            nodes.insert(node);
-            attempt_count += 1;
-        }
-    }
-    assert!((2..=3).contains(&nodes.len()), "{nodes:?}");
-    // No attempt is dropped.
-    assert!(attempt_count > 40 * 7 * 2, "attempt_count is {attempt_count}");
-    let has_result = |code| {
-        harness
-            .results
-            .iter()
-            .rev()
-            .take(14)
-            .any(|(result, _)| result.as_ref().err().map(|error| error.code) == code)
-    };
-    assert!(has_result(Some(ErrorCode::RetryLater)) && has_result(None), "{:?}", harness.results);
-}
-
-#[test]
-fn keep_retries_at_the_entry_node_although_its_answers_overtake_each_other() {
-    let mut harness = start_surge();
-    harness.advance_time(250);
-    let latest = harness.requests.pop_back().unwrap();
-    harness.answer(&latest, NOT_FOUND);
-    harness.requests.clear();
-    harness.advance_time(1300);
-    let nodes = Vec::from_iter(harness.requests.iter().map(|sent| sent.node));
-    assert_eq!(nodes, [2; 15]);
-}
-
-#[test]
-fn move_immediate_calls_to_another_zone_once_the_entry_node_is_suspect() {
-    let mut harness = start_surge();
-    harness.silent_nodes.insert(2);
-    harness.disconnect_node(2);
-    harness.requests.clear();
-    submit_immediate_reads(&mut harness, 7..=9, 0);
-    let nodes = Vec::from_iter(harness.requests.iter().map(|sent| sent.node));
-    assert!(nodes == [nodes[0]; 3] && nodes[0] % 3 != 2, "{nodes:?}");
-}
-
-#[test]
-fn send_immediate_calls_through_one_node_until_an_answer_is_timely() {
-    let mut harness = start_surge();
-    harness.advance_time(1500);
-    let nodes: Vec<_> = harness.requests.iter().map(|sent| sent.node).collect();
-    assert_eq!(nodes[..6], [1, 2, 2, 2, 2, 2]);
-    assert_eq!(nodes[6..], [2; 18]);
-    assert!(harness.core.should_coalesce_packets());
-    for shard_ids in [2..=2, 7..=9] {
-        harness.answer_live_nodes();
-        submit_immediate_reads(&mut harness, shard_ids, 0);
-    }
-    assert!(harness.requests.iter().map(|sent| sent.node).eq(7..=9), "{:?}", harness.requests);
-    assert!(!harness.core.should_coalesce_packets());
 }

@@ -75,10 +75,19 @@ fn finish_lone_listing_that_exceeds_the_capacity() {
 fn list_group_sizes(round_trip_ms: u64) -> Vec<usize> {
     let mut entry = build_entry(&[], Some(1));
     let mut harness = Harness::new_warm(build_settings(), entry.clone());
-    for _ in 0..40 {
-        harness.submit(build_get());
-        harness.advance_time(round_trip_ms);
-        harness.answer_in_rounds(|_| Ok(Reply::Record(None)));
+    for elapsed_ms in 0.. {
+        if elapsed_ms < 40 * round_trip_ms && elapsed_ms % round_trip_ms == 0 {
+            harness.submit(build_get());
+        }
+        harness.advance_time(1);
+        while let Some(sent) =
+            harness.requests.pop_front_if(|sent| sent.sent_at_ms + round_trip_ms <= harness.now_ms)
+        {
+            harness.answer(&sent, Ok(Reply::Record(None)));
+        }
+        if harness.results.len() == 40 {
+            break;
+        }
     }
     harness.results.clear();
     entry.name = "wide".into();

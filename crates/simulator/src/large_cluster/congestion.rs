@@ -43,9 +43,12 @@ pub struct CongestionOptions {
     /// A worker's processor time for each input and each effect, in microseconds
     #[arg(long, default_value_t = 150, value_parser = clap::value_parser!(u64).range(0..=1_000_000))]
     pub message_us: u64,
-    /// The percentage of machines that handle packets and messages at half speed
+    /// The percentage of machines that handle packets and messages more slowly
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=100))]
     pub slow_percent: u8,
+    /// The factor by which those machines are slower
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=50))]
+    pub slowdown_factor: u32,
     /// Those machines slow down only at second 0, so the initial placement gives them full shares
     #[arg(long)]
     pub sudden_slowdown: bool,
@@ -72,6 +75,9 @@ pub struct CongestionOptions {
     /// Clients retry immediately, and their connections use Nagle's algorithm under congestion
     #[arg(long)]
     pub immediate_retries: bool,
+    /// The application repeats each failed call at once, and clients have their default options
+    #[arg(long, conflicts_with = "immediate_retries")]
+    pub application_retries: bool,
 }
 
 /// The operations that finished in one second, and the traffic in it.
@@ -131,12 +137,17 @@ pub fn run_congestion(
     cluster.connect_clients([warm_clients, &[cluster.probe_client]].concat())?;
     cluster.traffic.catalog_percent = options.catalog_percent.into();
     let retry = if options.immediate_retries { RetryPolicy::Immediate } else { TRAFFIC_OPTIONS.retry };
-    cluster.start_traffic(Options { retry, ..TRAFFIC_OPTIONS });
+    if options.application_retries {
+        cluster.traffic.repetition_count = TRAFFIC_OPTIONS.max_attempts - 1;
+        cluster.start_traffic(Options::with_timeout(TRAFFIC_OPTIONS.attempt_timeout));
+    } else {
+        cluster.start_traffic(Options { retry, ..TRAFFIC_OPTIONS });
+    }
     cluster.run_for(if options.cold_clients { 0 } else { WARM_UP_TIME })?;
     cluster.core_speeds = core_speeds;
     cluster.limit_machines(options);
     cluster.world.clients.has_retransmissions = true;
-    cluster.world.clients.has_coalescing = options.immediate_retries;
+    cluster.world.clients.has_coalescing = options.immediate_retries || options.application_retries;
 
     let (zone, mut seconds) = (usize::from(options.zone), Vec::new());
     let mut run_seconds = |cluster: &mut LargeCluster, second_count: u16| -> CheckResult {
@@ -178,7 +189,7 @@ pub fn run_congestion(
 fn draw_core_speeds(options: &CongestionOptions) -> Vec<u32> {
     let mut speeds = vec![FULL_CORE_SPEED; options.nodes.into()];
     let slow_count = (speeds.len() * usize::from(options.slow_percent)).div_ceil(100);
-    speeds[..slow_count].fill(FULL_CORE_SPEED / 2);
+    speeds[..slow_count].fill(FULL_CORE_SPEED / options.slowdown_factor);
     Random::new(options.seed).shuffle_items(&mut speeds);
     speeds
 }

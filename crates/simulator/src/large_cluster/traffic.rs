@@ -9,7 +9,7 @@ use zonemeta_protocol::limits::MAX_STRIPE_COUNT;
 use zonemeta_protocol::*;
 
 use super::{LargeCluster, SHARDS_PER_NODE};
-use crate::clients::Caller;
+use crate::clients::{Caller, Repetition};
 use crate::random::Random;
 use crate::time::{Nanos, SECOND};
 use crate::world::{CheckResult, Event};
@@ -42,6 +42,8 @@ pub struct Traffic {
     /// See [`super::CongestionOptions::catalog_percent`].
     pub catalog_percent: usize,
     lookup_count: usize,
+    /// How often the application repeats a failed call.
+    pub repetition_count: u32,
     bucket_count: u32,
     /// By stripe index. A key has the same index in every bucket.
     keys: Vec<Vec<String>>,
@@ -127,6 +129,7 @@ impl Traffic {
             report_factor,
             catalog_percent: 0,
             lookup_count: 0,
+            repetition_count: 0,
             bucket_count,
             keys: generate_keys(),
         }
@@ -218,8 +221,14 @@ impl LargeCluster {
             let client = self.world.random.choose_item(&self.world.workload.clients);
             let is_bucket_missing =
                 matches!(&operation, Operation::GetObject { bucket, .. } if bucket == MISSING_BUCKET);
-            let caller =
-                Caller::Traffic { is_write: matches!(operation, Operation::PutObject(_)), is_bucket_missing };
+            let (options, remaining_count) = (self.traffic_options, self.traffic.repetition_count);
+            let repetition = (remaining_count > 0)
+                .then(|| Box::new(Repetition { operation: operation.clone(), options, remaining_count }));
+            let caller = Caller::Traffic {
+                is_write: matches!(operation, Operation::PutObject(_)),
+                is_bucket_missing,
+                repetition,
+            };
             self.world.submit_operation(client, operation, self.traffic_options, caller);
         }
     }

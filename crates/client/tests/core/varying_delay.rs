@@ -1,4 +1,4 @@
-//! A zone fails silently while the varying delay of all answers makes a client with immediate retries use an entry node.
+//! A zone fails silently while all answers have a varying delay.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -55,9 +55,8 @@ fn measure_failover_ms(seed: u64, gap_ms: u64, delays_ms: Range<u64>, options: O
     harness.now_ms - FAILURE_TIME_MS
 }
 
-/// The failed entry node takes 5 s to become suspect, so the zone's other nodes must not take as long again.
 #[test]
-fn reach_all_shards_within_10_s_after_the_zone_of_the_entry_node_fails() {
+fn reach_all_shards_within_10_s_of_a_zone_failure_with_immediate_retries() {
     let options = build_options(250, 3, RetryPolicy::Immediate);
     for (gap_ms, delays_ms) in [(5, 30..80), (20, 60..150), (100, 150..240)] {
         for seed in 0..100 {

@@ -1,0 +1,127 @@
+//! Finds the shards, or through a proxy the keys, for which the window rejects every call, and enlarges it for them.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zonemeta_protocol::MonotonicTime;
+
+use super::delay::{DelayEstimator, EMPTY_QUEUE_DELAY, TARGET_DELAY};
+use crate::keys::RouteKey;
+
+/// Calls are *starved* once they have been rejected for longer than this, with no such gap between two rejections.
+const STARVATION_TIME: Duration = Duration::from_secs(2);
+/// A key loses its priority after this many admitted calls without a success, because its shard may be unavailable.
+const MAX_ADMISSION_COUNT: u8 = 3;
+/// Bounds the memory of a proxy's client, whose rejected keys may never recur.
+const MAX_KEY_COUNT: usize = 14_000;
+/// A window passes about this many calls per second for each unit of its size. Only further starved calls raise its priority.
+const WAITERS_PER_SIZE: f64 = 4.0;
+const FULL_PRIORITY_WAITER_COUNT: f64 = 6.0;
+/// At full priority, a window aims at this multiple of [`TARGET_DELAY`], so other clients yield to it. Unlike a minimum
+/// size, that bounds the queue even if every client has starved calls.
+const STARVED_TARGET_FACTOR: f64 = 1.6;
+/// From this delay on, the window gets no increase. TCP repeats segments from 200 ms on.
+const OVERSHOOT_DELAY: Duration = Duration::from_millis(175);
+const INCREASE_PER_WAITER: f64 = 1.0 / 16.0;
+
+/// A route, and the hash of a forwarded key.
+pub(crate) type StarvationKey = (RouteKey, u32);
+
+struct Rejections {
+    first_at: MonotonicTime,
+    /// The first rejection after the latest gap of [`STARVATION_TIME`].
+    series_started_at: MonotonicTime,
+    latest_at: MonotonicTime,
+    admission_count: u8,
+}
+
+/// The rejections since each key's latest success. It holds times, not counts, so repeating a call gains nothing.
+#[derive(Default)]
+pub(crate) struct RejectionHistory(FxHashMap<StarvationKey, Rejections>);
+
+impl RejectionHistory {
+    pub fn record_rejection(&mut self, now: MonotonicTime, key: StarvationKey) {
+        if self.0.len() >= MAX_KEY_COUNT {
+            self.0.clear();
+        }
+        let initial =
+            Rejections { first_at: now, series_started_at: now, latest_at: now, admission_count: 0 };
+        let rejections = self.0.entry(key).or_insert(initial);
+        if now - std::mem::replace(&mut rejections.latest_at, now) > STARVATION_TIME {
+            rejections.series_started_at = now;
+        }
+    }
+
+    pub fn record_admission(&mut self, key: StarvationKey) {
+        let Some(rejections) = self.0.get_mut(&key) else { return };
+        rejections.admission_count += 1;
+        if rejections.admission_count == MAX_ADMISSION_COUNT {
+            self.0.remove(&key);
+        }
+    }
+
+    pub fn record_success(&mut self, key: StarvationKey) {
+        if !self.0.is_empty() {
+            self.0.remove(&key);
+        }
+    }
+
+    /// Returns the time of the first rejection of `key`, if its calls are starved.
+    pub fn find_starvation_start(&self, now: MonotonicTime, key: StarvationKey) -> Option<MonotonicTime> {
+        let rejections = self.0.get(&key)?;
+        (now - rejections.series_started_at > STARVATION_TIME
+            && now - rejections.latest_at <= STARVATION_TIME)
+            .then_some(rejections.first_at)
+    }
+}
+
+/// The advantage of a window with many starved calls over the windows of other clients.
+#[derive(Default)]
+pub(crate) struct Priority {
+    /// The most starved calls that have waited at once in the current round.
+    waiter_count: usize,
+    /// Whether the previous round had an increase.
+    has_increased: bool,
+    /// How often an excessive delay has followed an increase. Other clients are then starved too, and do not yield.
+    overshoot_count: u8,
+}
+
+impl Priority {
+    pub fn record_waiters(&mut self, waiter_count: usize) {
+        self.waiter_count = self.waiter_count.max(waiter_count);
+    }
+
+    pub fn finish_round(&mut self, estimator: &DelayEstimator, window_size: f64) -> RoundSignal {
+        let excess_count =
+            (std::mem::take(&mut self.waiter_count) as f64 - WAITERS_PER_SIZE * window_size).max(0.0);
+        let weight = (excess_count / FULL_PRIORITY_WAITER_COUNT).min(1.0);
+        let mut increase = 0.0;
+        if estimator.unweighted_delay < EMPTY_QUEUE_DELAY {
+            *self = Priority::default();
+        } else if estimator.unweighted_delay >= OVERSHOOT_DELAY {
+            self.overshoot_count =
+                self.overshoot_count.saturating_add(std::mem::take(&mut self.has_increased).into());
+        } else {
+            self.has_increased = weight > 0.0;
+            increase = (excess_count * INCREASE_PER_WAITER).min(window_size / 2.0)
+                * 0.5f64.powi(self.overshoot_count.into());
+        }
+        RoundSignal {
+            // The extra weight of long delays would take the window to its minimum, where a round lasts seconds.
+            delay: estimator.mean.queueing_delay.mul_f64(1.0 - weight)
+                + estimator.unweighted_delay.mul_f64(weight),
+            target_delay: TARGET_DELAY.mul_f64(1.0 + (STARVED_TARGET_FACTOR - 1.0) * weight),
+            increase: weight * increase,
+            has_priority: weight > 0.0,
+        }
+    }
+}
+
+/// What the window reacts to at the end of a round.
+pub(crate) struct RoundSignal {
+    pub delay: Duration,
+    pub target_delay: Duration,
+    /// In requests.
+    pub increase: f64,
+    pub has_priority: bool,
+}
