@@ -185,6 +185,7 @@ impl Connection {
             request,
             is_concurrent && request.id != PING_REQUEST_ID,
             min_interval_ms,
+            self.socket.as_ref().map(|socket| &socket.frames),
         );
         let write_time = now + pacing_delay + self.delay;
         let Some(batch) = self.batches.back_mut().filter(|batch| batch.write_time >= now + self.delay) else {

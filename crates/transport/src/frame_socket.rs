@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use zonemeta_protocol::{Hello, MonotonicTime};
+use zonemeta_protocol::{Hello, MAX_CONGESTED_CLIENT_DELAY, MonotonicTime};
 
 use crate::frame_buffer::{FrameBuffer, PARTIAL_FRAME_TIMEOUT, RETAINED_BUFFER_BYTES, take_next_frame};
 use crate::{DatagramChannel, DatagramOutbox, Role, TransportError};
@@ -98,6 +98,15 @@ impl FrameSocket {
         if let Some(channel) = &mut self.datagrams {
             channel.send_offer(client_token, socket_index, &mut self.output);
         }
+    }
+
+    /// Returns the `max_delay` of [`zonemeta_protocol::WritePacer`] for this connection. A datagram costs the processor half
+    /// as much as a TCP segment, so sharing it is worth half the wait. A congested network charges both the same.
+    #[inline]
+    pub fn scale_max_delay(&self, max_delay_ms: u8) -> u8 {
+        let is_cheap = u128::from(max_delay_ms) < MAX_CONGESTED_CLIENT_DELAY.as_millis()
+            && self.datagrams.as_ref().is_some_and(|channel| !channel.needs_probe());
+        if is_cheap { max_delay_ms / 2 } else { max_delay_ms }
     }
 
     pub fn get_datagram_channel(&mut self) -> Option<&mut DatagramChannel> {

@@ -305,7 +305,7 @@ impl ClientConnections {
                 + state.pacer.compute_delay(
                     now,
                     header.delay_class,
-                    max_delay_ms,
+                    socket.scale_max_delay(max_delay_ms),
                     state.timeout_ms,
                     is_more_expected,
                 );
