@@ -7,7 +7,20 @@ membership change can follow an unconfirmed one, and the move can no longer be c
 The leader now also confirms if the target is down, and a live extra copy in another zone than its own has the `LeaveJoint` entry. That entry is above the base entry, so two zones keep
 a complete copy when the source is erased. The source has had no vote since `LeaveJoint`, so no quorum changes.
 
-A shard without such an extra copy still waits for the target or the zone.
+## A shard without such a copy
+
+It waited for the target or the zone, while its standbys filled up. The planner now adds an extra copy in the target's zone once the leader has been the only live voter for 10 s although two
+voters of the descriptor are live, which only a promoted target explains. The leader adds that learner before the confirmation. The rule above then confirms, and the usual repair promotes the copy.
+
+A learner is in no quorum, so both halves of the ended joint configuration keep theirs, and the source keeps its rows until the same condition as before. Release 0.3.0 asserts that no
+promotion is unconfirmed, so this needs cluster version 7.
+
+| Rejected | Why |
+|---|---|
+| Making the source a learner | Its ID has left the configuration, and IDs are never reused. Its rows would need a new one |
+| Moving back to the source | A second joint configuration would start before a majority is known to have left the first |
+
+A zone of two nodes has no node for the copy, and still waits. Tests: `replace_target_that_failed_after_its_promotion_by_a_later_extra_copy`, `add_extra_copy_in_zone_of_target_that_failed_after_its_promotion`.
 
 ## The extra copy could then be dropped
 

@@ -13,6 +13,9 @@ failed, the shard answered writes with `retry_later` (`keep_voting_standby_on_dr
 A fix needs new messages. The controller's directive does not tell a decommission from a drain, and a leader learns neither from an idle standby. Both standbys leave to replace one, so the leader must
 also know beforehand that another node will accept it. Otherwise an operator's command would end the protection against a second failure.
 
-**Open.** The wait loses nothing and stops no request. Stopping the emptied node ends it.
+**Fix.** The controller's directives list the decommissioning nodes that have no replica. A leader treats a standby there like one on a stopping node: it searches first, and the standbys leave
+only once it has found other nodes and both voters are reliable. No quorum changes. A node of 0.3.0 skips the field, and keeps its standbys as before.
 
-**Test.** `known_issue_keep_standby_on_decommissioning_node_although_its_zone_has_another` is expected to fail, but only after the node's stop has moved the standby.
+**Cost.** Each of those shards is without standbys for the commits of the replacement, as at a graceful stop of that node.
+
+**Test.** `move_standby_off_decommissioning_node_only_if_its_zone_has_another` was an expected failure.

@@ -58,6 +58,8 @@ pub(crate) struct Planning {
     pub unreported_count: usize,
     /// Since when each decommissioning node has been without a replica.
     pub empty_since: BTreeMap<NodeId, MonotonicTime>,
+    /// Includes the nodes that `empty_since` omits for their standbys.
+    emptied_nodes: Vec<NodeId>,
 }
 
 impl Planning {
@@ -151,6 +153,7 @@ impl ControlMachine {
             max_repair_bytes_per_second: self.settings.max_repair_mib_s.map(|rate| u64::from(rate) << 20),
             is_drained: self.is_drained(report.node_id),
             drained_nodes: self.topology.drained_nodes.iter().copied().collect(),
+            emptied_nodes: self.planning.emptied_nodes.clone(),
         })
     }
 
@@ -311,6 +314,7 @@ impl ControlMachine {
             loads: Default::default(),
             damaged_shard_ids: self.measurements.iter_damaged_shards(now).collect(),
             is_warming_up: self.measurements.is_warming_up(now) || self.planning.load_trend.is_changing(now),
+            has_delayed_reports: self.measurements.has_delayed_reports(now),
             settings: build_planner_settings(self.settings),
             map,
         };
@@ -330,13 +334,13 @@ impl ControlMachine {
         if !empty_since.is_empty() {
             map.iter_groups()
                 .flat_map(ShardDescriptor::iter_replica_nodes)
-                .chain(
-                    self.measurements
-                        .iter_shards(now)
-                        .filter_map(|(_, _, load)| load?.standby_nodes)
-                        .flatten(),
-                )
                 .for_each(|id| _ = empty_since.remove(&id));
+        }
+        self.planning.emptied_nodes = empty_since.keys().copied().collect();
+        if !empty_since.is_empty() {
+            let standby_nodes =
+                self.measurements.iter_shards(now).filter_map(|(_, _, load)| load?.standby_nodes);
+            standby_nodes.flatten().for_each(|id| _ = empty_since.remove(&id));
         }
         self.planning.empty_since = empty_since;
         let arbiter_ids =

@@ -273,6 +273,7 @@ impl Shard {
         }
         if let Some(service) = &mut self.service {
             service.propose_entries(context, &mut self.replica, effect_buffer);
+            self.replica.expedite_standby_change(context);
             if self.replica.is_transferring() && !service.has_mutation_callers() {
                 self.replica.order_transfer(context);
             }

@@ -17,6 +17,8 @@ pub struct PlannerInput {
     pub damaged_shard_ids: FxHashSet<ShardId>,
     /// True while the rates rest on too few samples to rebalance by, as after a controller failover.
     pub is_warming_up: bool,
+    /// True while the rates of some nodes may date from an idle period.
+    pub has_delayed_reports: bool,
     pub settings: PlannerSettings,
 }
 
@@ -64,8 +66,14 @@ pub struct DiskSpace {
 
 impl DiskSpace {
     /// Copies leave this much to new writes: a tenth of the disk, or 16 GiB if that is less.
-    fn compute_write_reserve(self) -> u64 {
+    pub(crate) fn compute_write_reserve(self) -> u64 {
         (self.total_bytes / 10).min(16 << 30)
+    }
+
+    /// Returns what extra copies must leave even after their growth: enough that the disk is not low. On a small disk,
+    /// the engine needs more than that, or it merges continuously to reclaim space.
+    pub(crate) fn compute_outage_reserve(self) -> u64 {
+        (self.compute_write_reserve() / 2).max((self.total_bytes / 8).min(400 << 20))
     }
 
     /// Returns the space that copies may take.

@@ -123,6 +123,9 @@ pub struct Directives {
     /// Every node that the operator has drained, in the order of IDs.
     #[serde(default, with = "crate::codec::tagged_only")]
     pub drained_nodes: Vec<NodeId>,
+    /// The decommissioning nodes without replicas, in the order of IDs. Leaders move their standbys where they can.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub emptied_nodes: Vec<NodeId>,
 }
 
 #[cfg(test)]

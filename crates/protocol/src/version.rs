@@ -24,6 +24,8 @@ pub enum Feature {
     TaggedMessages,
     /// Release 0.3.0 decodes such a membership, but its rollback check trusts a restored member of the same zone.
     SameZoneStandbys,
+    /// Release 0.3.0 asserts that no learner is added before a promotion is confirmed.
+    LearnerDuringPromotion,
     /// [`crate::CatalogQuery`], and the messages that keep the copies of the catalog current for it.
     CatalogQueries,
     FailureDomains,

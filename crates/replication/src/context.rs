@@ -83,6 +83,8 @@ pub struct ReplicaContext {
     pub is_drained: bool,
     /// Sorted. Empty until the controller has answered a report, so a drained node must also refuse standbys itself.
     pub drained_nodes: Vec<NodeId>,
+    /// The decommissioning nodes without replicas. The controller removes none of them while it has a standby.
+    pub emptied_nodes: Vec<NodeId>,
 
     pub tombstones: Arc<ReplicaTombstones>,
     pub rollback: RollbackChecks,
@@ -147,6 +149,7 @@ impl ReplicaContext {
             write_pressure: 0.0,
             is_drained: false,
             drained_nodes: Vec::new(),
+            emptied_nodes: Vec::new(),
             tombstones: Arc::default(),
             rollback: RollbackChecks::default(),
             recovery: Default::default(),

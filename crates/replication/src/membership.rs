@@ -250,7 +250,7 @@ impl Membership {
         let has_role = |id, role| self.find_member(id).is_some_and(|member| member.role == role);
         let is_settled = !self.is_joint() && self.promotion.is_none();
         let is_applicable = match change {
-            MembershipChange::AddLearner { .. } => is_settled,
+            MembershipChange::AddLearner { .. } => !self.is_joint(),
             MembershipChange::RemoveLearner(id) => is_settled && has_role(id, Role::Learner),
             MembershipChange::EnterJoint { learner, voter } => {
                 is_settled && has_role(learner, Role::Learner) && has_role(voter, Role::Voter)

@@ -345,7 +345,7 @@ fn remove_only_decommissioned_nodes_without_replicas() {
     assert_eq!([1, 4].map(|node_id| controller.send_report(node_id, 1, &[]).is_drained), [false, true]);
     let groups: Vec<_> = build_map(3).iter_groups().cloned().collect();
     controller.run_ticks(10);
-    controller.send_report(2, 1, &groups[..groups.len() - 1]);
+    assert_eq!(controller.send_report(2, 1, &groups[..groups.len() - 1]).emptied_nodes, [NodeId(4)]);
     controller.run_ticks(1);
     assert_eq!(controller.list_nodes().len(), 4, "the unreported shard may have moved to node 4");
     controller.send_report(2, 1, &groups);

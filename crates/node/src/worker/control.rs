@@ -174,6 +174,7 @@ impl Worker {
         self.adopt_cluster_version(directives.cluster_version);
         self.context.is_drained = directives.is_drained;
         self.context.drained_nodes = directives.drained_nodes;
+        self.context.emptied_nodes = directives.emptied_nodes;
         self.store_drain();
         self.limit_repair_rate(directives.max_repair_bytes_per_second);
         self.follow_catalog(directives.catalog_version);

@@ -120,6 +120,7 @@ impl Worker {
                 catalog_version: 0,
                 reconfigurations: Vec::new(),
                 drained_nodes: directives.drained_nodes.clone(),
+                emptied_nodes: directives.emptied_nodes.clone(),
                 ..*directives
             }))
         });

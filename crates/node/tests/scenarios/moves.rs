@@ -35,10 +35,11 @@ pub fn move_to_new_node(cluster: &mut Cluster, shard_id: ShardId, from: NodeId) 
 }
 
 /// Returns once the leader has applied `entry_count` entries after the addition of the learner.
-fn run_move_partly(cluster: &mut Cluster, leader: NodeId, [from, to]: [NodeId; 2], entry_count: u64) {
+pub fn run_move_partly(cluster: &mut Cluster, leader: NodeId, [from, to]: [NodeId; 2], entry_count: u64) {
     start_move(cluster, SHARD, from, to);
-    cluster
-        .wait_until("the leader has a learner", |c| c.find_replica(leader, SHARD).unwrap().learners == [to]);
+    cluster.wait_until("the leader has a learner", |c| {
+        c.find_replica(leader, SHARD).unwrap().learners.contains(&to)
+    });
     let index = cluster.get_applied_index(leader) + entry_count;
     cluster.wait_until("the entry is applied", |cluster| cluster.get_applied_index(leader) == index);
 }

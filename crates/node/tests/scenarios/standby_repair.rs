@@ -5,7 +5,7 @@ use zonemeta_replication::row_keys;
 use zonemeta_storage::memory::{EngineFaults, StagingSpace};
 
 use crate::harness::*;
-use crate::moves::start_move;
+use crate::moves::{run_move_partly, start_move, wait_for_move};
 use crate::standbys::*;
 
 /// Damages the rows from `key-1` up to `key-2`.
@@ -153,6 +153,11 @@ fn erase_no_rows_on_which_the_entries_of_standbys_build() {
     assert_recovery_without_standbys(&mut cluster);
 }
 
+fn fail_target_in_joint_configuration(cluster: &mut Cluster, leader: NodeId, [source, target]: [NodeId; 2]) {
+    run_move_partly(cluster, leader, [source, target], 1);
+    cluster[target].power_off();
+}
+
 #[test]
 fn retain_dropped_copy_until_second_voter_has_its_entries() {
     for is_dropped_as_move_target in [false, true] {
@@ -160,11 +165,7 @@ fn retain_dropped_copy_until_second_voter_has_its_entries() {
         let [target, extra] = [(); 2].map(|()| cluster.add_node(follower));
         cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(extra)));
         cluster.wait_until("the extra copy has the rows", |cluster| cluster.get_applied_index(extra) > 0);
-        start_move(&mut cluster, SHARD, follower, target);
-        cluster.wait_until("the target votes", |cluster| {
-            cluster.find_replica(leader, SHARD).unwrap().voters.contains(&target)
-        });
-        cluster[target].power_off();
+        fail_target_in_joint_configuration(&mut cluster, leader, [follower, target]);
         cluster.put_values(SHARD, 5, 2);
         cluster.wait_until("the source is erased", |cluster| cluster.find_replica(follower, SHARD).is_none());
         if is_dropped_as_move_target {
@@ -185,4 +186,23 @@ fn retain_dropped_copy_until_second_voter_has_its_entries() {
         cluster.wait_until("the copy is erased", |cluster| cluster.find_replica(extra, SHARD).is_none());
         cluster.assert_shard_recovery(SHARD);
     }
+}
+
+#[test]
+fn replace_target_that_failed_after_its_promotion_by_a_later_extra_copy() {
+    let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|_| ());
+    let target = cluster.add_node(follower);
+    fail_target_in_joint_configuration(&mut cluster, leader, [follower, target]);
+    cluster.put_values(SHARD, 5, 2);
+    cluster.assert_throughout(5 * SECOND, "the source keeps its rows", |cluster| {
+        cluster.find_replica(follower, SHARD).is_some()
+    });
+    cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(standbys[1])));
+    cluster.wait_until("the source is erased", |cluster| cluster.find_replica(follower, SHARD).is_none());
+    assert!(cluster.get_applied_index(standbys[1]) > 0);
+    start_move(&mut cluster, SHARD, target, standbys[1]);
+    wait_for_move(&mut cluster, SHARD, target, standbys[1]);
+    wait_for_standbys(&mut cluster, vec![standbys[0], follower]);
+    cluster[leader].power_off();
+    assert_writable_within(&mut cluster, 2 * SECOND, 3);
 }

@@ -237,6 +237,53 @@ fn split_during_outage_and_protect_both_halves_again() {
     assert_recovery_without_standbys(&mut cluster);
 }
 
+/// Both halves need the follower only for the commits between the old standbys and the new ones.
+#[test]
+fn stay_writable_if_the_follower_fails_just_before_or_soon_after_a_split() {
+    let is_writable = |delay_ms: i32| {
+        let Outage { mut cluster, leader, follower, .. } = start_with_standbys(|_| ());
+        if delay_ms < 0 {
+            cluster[follower].power_off();
+            cluster.run_for(delay_ms.unsigned_abs() * MILLISECOND);
+            cluster.submit_split(leader);
+        } else {
+            cluster.submit_split(leader);
+            cluster.run_for(delay_ms as u32 * MILLISECOND);
+            cluster[follower].power_off();
+        }
+        cluster.run_for(3 * SECOND);
+        cluster.find_leader(SHARD).is_some()
+            && (cluster.find_replica(leader, CHILD).is_none() || cluster.find_leader(CHILD).is_some())
+    };
+    let failed_delays_ms = Vec::from_iter(
+        [-100, -10, 0, 10, 20, 30, 40, 50, 60, 80, 120]
+            .into_iter()
+            .filter(|&delay_ms| !is_writable(delay_ms)),
+    );
+    assert!(failed_delays_ms.iter().all(|delay_ms| (1..60).contains(delay_ms)), "{failed_delays_ms:?}");
+}
+
+#[test]
+fn keep_standby_on_the_target_of_a_move_until_its_copy_is_complete() {
+    for is_leader_moving in [false, true] {
+        let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|_| ());
+        let [source, target, other] = match is_leader_moving {
+            true => [leader, standbys[0], standbys[1]],
+            false => [follower, standbys[1], standbys[0]],
+        };
+        cluster[target].power_off();
+        start_move(&mut cluster, SHARD, source, target);
+        cluster
+            .assert_throughout(500 * MILLISECOND, "the shard has standbys", |c| list_standbys(c).len() == 2);
+        cluster[target].power_on();
+        wait_for_move(&mut cluster, SHARD, source, target);
+        wait_for_standbys(&mut cluster, vec![source, other]);
+        cluster[target].power_off();
+        assert_writable_within(&mut cluster, 2 * SECOND, 2);
+        cluster.assert_acknowledged_values();
+    }
+}
+
 #[test]
 fn refuse_split_that_would_commit_on_standbys() {
     let Outage { mut cluster, leader, follower, .. } = start_with_standbys(|_| ());
@@ -427,23 +474,28 @@ fn give_no_vote_to_standby_on_node_that_is_leaving_or_full() {
     }
 }
 
-/// The controller keeps a node registered while it has a standby. journal/standby-blocks-decommission.md has the attempt.
+/// The controller keeps a node registered while it has a standby.
 #[test]
-#[should_panic(expected = "the standby stayed until its node stopped")]
-fn known_issue_keep_standby_on_decommissioning_node_although_its_zone_has_another() {
-    let Outage { mut cluster, follower, standbys: [other, decommissioning], .. } =
-        start_with_standbys(|settings| settings.worker_count = 1);
+fn move_standby_off_decommissioning_node_only_if_its_zone_has_another() {
+    let Outage { mut cluster, leader, follower, standbys: [other, decommissioning], .. } =
+        start_with_standbys(|_| ());
+    let announce_decommission = |cluster: &mut Cluster| {
+        for node_id in [leader, follower, decommissioning] {
+            let (is_drained, emptied_nodes) = (node_id == decommissioning, vec![decommissioning]);
+            let directives =
+                zonemeta_protocol::Directives { is_drained, emptied_nodes, ..Default::default() };
+            cluster.send_directives(node_id, directives);
+        }
+    };
+    announce_decommission(&mut cluster);
+    cluster.assert_throughout(10 * SECOND, "the standby stays", |cluster| {
+        list_standbys(cluster).contains(&decommissioning)
+    });
     let spare = cluster.add_node(follower);
-    for _ in 0..30 {
-        let directives = zonemeta_protocol::Directives { is_drained: true, ..Default::default() };
-        cluster.send_directives(decommissioning, directives);
-        cluster.run_for(SECOND);
-    }
-    let has_standby = list_standbys(&cluster).contains(&decommissioning);
-    cluster[decommissioning].power_off();
+    announce_decommission(&mut cluster);
     wait_for_standbys(&mut cluster, vec![other, spare]);
-    assert_writable_within(&mut cluster, SECOND, 2);
-    assert!(!has_standby, "the standby stayed until its node stopped");
+    [decommissioning, leader].into_iter().for_each(|node_id| cluster[node_id].power_off());
+    assert_writable_within(&mut cluster, 2 * SECOND, 2);
 }
 
 /// The zone has no other node for it, so a replacement would leave the shard without standbys.

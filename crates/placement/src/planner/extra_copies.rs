@@ -12,6 +12,9 @@ use crate::ZONE_COUNT;
 
 /// A target takes this much more than its share of the extra copies before another one gains a peer.
 const NEW_PEER_PRICE: f64 = 0.3;
+/// An outage adds up to this fraction to a node's replicas without any new object: the tombstones that the engine retains
+/// for the absent voters.
+const OUTAGE_GROWTH_DIVISOR: u64 = 8;
 
 pub fn drop_extra_copies(cluster: &Cluster, plan: &mut Plan) {
     // A node that is low on space drops one copy per round, because it frees the space only seconds later.
@@ -95,6 +98,8 @@ pub struct ExtraCopies<'a> {
     cluster: &'a Cluster<'a>,
     /// By node.
     counts: Vec<u32>,
+    /// By node.
+    sizes_bytes: Vec<u64>,
     /// Each holder of an extra copy, paired with each voter of that shard.
     pairs: FxHashSet<(usize, usize)>,
     /// The extra copies per core once every shard has one.
@@ -107,6 +112,7 @@ impl<'a> ExtraCopies<'a> {
         let mut copies = ExtraCopies {
             cluster,
             counts: vec![0; cluster.nodes.len()],
+            sizes_bytes: vec![0; cluster.nodes.len()],
             pairs: FxHashSet::default(),
             share_per_core: divide_or_zero(cluster.shards.len() as f64, cores),
         };
@@ -120,6 +126,7 @@ impl<'a> ExtraCopies<'a> {
 
     fn record_copy(&mut self, shard: &Shard, node: usize) {
         self.counts[node] += 1;
+        self.sizes_bytes[node] = self.sizes_bytes[node].saturating_add(shard.get_size_bytes());
         self.pairs.extend(shard.voters.map(|voter| (node, voter)));
     }
 
@@ -137,12 +144,23 @@ impl<'a> ExtraCopies<'a> {
         }
     }
 
+    /// Whether the free space after a copy of `shard` covers the projected growth of all replicas on `node`. That growth
+    /// then drops no copy, and a node that has dropped one for lack of space gets no other.
+    fn has_space_for_growth(&self, shard: &Shard, node: usize, replicas: &Replicas) -> bool {
+        let Some(disk) = self.cluster.nodes[node].state.disk else { return true };
+        let sizes_bytes = [replicas.get_voter_bytes(node), self.sizes_bytes[node], shard.get_size_bytes()];
+        let growth_bytes = sizes_bytes.into_iter().fold(0, u64::saturating_add) / OUTAGE_GROWTH_DIVISOR;
+        replicas.get_spare_bytes(node).saturating_sub(shard.get_size_bytes())
+            >= (growth_bytes + disk.compute_outage_reserve()).saturating_sub(disk.compute_write_reserve())
+    }
+
     /// Prefers a node outside the surviving voters' failure domains, and then a peer of one, which is in the zone of the other.
     fn choose_target(&self, shard: &Shard, replicas: &Replicas) -> Option<usize> {
         let nodes = &self.cluster.nodes;
         let survivors = shard.voters.into_iter().filter(|&voter| nodes[voter].is_live());
         let is_eligible = |&node: &usize| {
             replicas.can_hold(shard, node)
+                && self.has_space_for_growth(shard, node, replicas)
                 && !replicas.has_waiting_voter[nodes[node].zone]
                 && !shard.voters.contains(&node)
                 && survivors.clone().any(|voter| nodes[voter].zone == nodes[node].zone)

@@ -32,13 +32,17 @@ pub fn plan_changes(input: &PlannerInput) -> Vec<PlannedChange> {
     let mut replicas = Replicas::new(&cluster);
     let mut loads = LeaderLoads::new(&cluster);
 
+    repair::add_copies_for_failed_promotions(&cluster, &mut replicas, &mut plan);
     repair::cancel_moves(&cluster, &mut plan);
     extra_copies::drop_extra_copies(&cluster, &mut plan);
     let is_repairing = repair::plan_urgent_repairs(&cluster, &mut replicas, &mut plan)
         | repair::plan_repairs(&cluster, &mut replicas, &mut plan);
     preferences::demote_drained_nodes(&cluster, &mut loads, &mut plan);
     splits::split_by_size(&cluster, &mut plan);
-    if !input.is_warming_up && cluster.can_rebalance() {
+    // The throughput of an overloaded node fluctuates, so the total rate may not settle until the node is relieved.
+    let has_overloaded_hotspot = !input.has_delayed_reports
+        && (0..cluster.nodes.len()).any(|node| replicas.is_overloaded_by_imbalance(node));
+    if (!input.is_warming_up || has_overloaded_hotspot) && cluster.can_rebalance() {
         splits::split_dominant_shards(&cluster, &loads, &mut plan);
         if !is_repairing {
             loads.move_replicas(&moves::plan_hotspot_moves(&cluster, &mut replicas, &mut plan));

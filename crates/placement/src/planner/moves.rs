@@ -154,7 +154,8 @@ impl<'a> Search<'a> {
             if let Some(reason) = self.target_reasons[target].or(source_reason)
                 && self.cluster.nodes[target].is_measured
                 && shard.descriptor.extra_copy != Some(self.cluster.nodes[target].id)
-                && self.cluster.iter_standbys(shard).all(|standby| standby != target)
+                // The shard has no standbys while a voter replaces one of them.
+&& (self.cluster.iter_standbys(shard).all(|standby| standby != target) || replicas.is_overloaded_by_imbalance(source))
                 && source_gain + replicas.compute_max_target_gain(shard, target) > min_gain
                 && !replicas.peers.exceeds_limit(shard.voters, source, target)
             {

@@ -81,7 +81,7 @@ impl<'a> Plan<'a> {
         self.add_action(shard_index, PlannedAction::Change(change), reason);
     }
 
-    /// Adds a change that copies the shard to `target`. Requires `can_send` and `can_receive`.
+    /// Adds a change that copies the shard to `target`. Requires `can_receive`, and a slot of the sender.
     pub fn add_copy(&mut self, shard_index: usize, target: usize, change: ShardChange, reason: ChangeReason) {
         self.count_copy(&self.cluster.shards[shard_index], target);
         self.add_change(shard_index, change, reason);

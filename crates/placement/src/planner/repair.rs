@@ -41,6 +41,38 @@ fn is_voter_out_of_space(shard: &Shard, node: &Node) -> bool {
         && shard.load.is_some_and(|load| !load.are_voters_caught_up)
 }
 
+/// A move whose target fails after its promotion cannot be cancelled. The leader ends it, so that the target can be
+/// replaced, once an extra copy has taken over the second zone's rows from the source.
+pub fn add_copies_for_failed_promotions(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan) {
+    for (shard_index, shard) in cluster.shards.iter().enumerate() {
+        let Some(pending) = shard.descriptor.pending_move.filter(|_| has_single_voter(shard)) else {
+            continue;
+        };
+        let find_node = |node_id| cluster.find_node(node_id).map(|node| &cluster.nodes[node]);
+        let Some((source, target)) = find_node(pending.from).zip(find_node(pending.to)) else { continue };
+        // The leader misses a voter that the descriptor does not list yet.
+        let is_promoted = source.is_live() && cluster.count_live_voters(shard) >= 2;
+        let has_copy = shard
+            .descriptor
+            .extra_copy
+            .and_then(find_node)
+            .is_some_and(|node| node.zone == target.zone && !node.is_down_for(TARGET_DOWN_DELAY));
+        let candidates = cluster.zones[target.zone].iter().copied().filter(|&node| {
+            !shard.voters.contains(&node) && replicas.can_hold(shard, node) && plan.can_receive(node)
+        });
+        if is_promoted
+            && target.is_down_for(TARGET_DOWN_DELAY)
+            && !has_copy
+            && let Some(node) = candidates.max_by_key(|&node| replicas.get_spare_bytes(node))
+        {
+            // The move makes no progress, so this copy takes its slot at the sender.
+            replicas.reserve_space(shard, node);
+            let change = ShardChange::SetExtraCopy(Some(cluster.nodes[node].id));
+            plan.add_copy(shard_index, node, change, ChangeReason::NodeDown);
+        }
+    }
+}
+
 pub fn cancel_moves(cluster: &Cluster, plan: &mut Plan) {
     for (shard_index, shard) in cluster.shards.iter().enumerate() {
         if let Some(pending) = shard.descriptor.pending_move

@@ -137,6 +137,11 @@ impl<'a> Replicas<'a> {
         }
     }
 
+    /// Includes the voters that are moving to `node`.
+    pub fn get_voter_bytes(&self, node: usize) -> u64 {
+        self.amounts[node][BYTES] as u64
+    }
+
     pub fn get_spare_bytes(&self, node: usize) -> u64 {
         self.spare_bytes[node]
     }
@@ -217,6 +222,11 @@ impl<'a> Replicas<'a> {
 
     pub fn is_hotspot(&self, node: usize) -> bool {
         self.get_deviation(node, WORK) > HOTSPOT_DEVIATION + self.cluster.compute_extra_tolerance(node)
+    }
+
+    /// Whether the node rejects requests, and holds too much of its zone's work.
+    pub fn is_overloaded_by_imbalance(&self, node: usize) -> bool {
+        self.cluster.nodes[node].state.is_overloaded && self.is_above_range(node, WORK)
     }
 
     /// Whether the node holds too much work, and replicas are leaving it.

@@ -218,6 +218,28 @@ fn spread_a_hot_shard_over_the_survivors_of_a_lost_zone() {
 }
 
 #[test]
+fn relieve_an_overloaded_hotspot_before_the_rates_settle() {
+    for (is_overloaded, has_delayed_reports) in [(true, false), (true, true), (false, false)] {
+        // The only other live nodes have the shard's standbys.
+        let mut model = Model::new([2; 3], 16, 3);
+        model.has_standbys = true;
+        model.stop_nodes(&model.list_zone(0));
+        model.run_rounds(20);
+        (model.input.is_warming_up, model.input.has_delayed_reports) = (true, has_delayed_reports);
+        model.shards[1].operation_rate = 150_000.0;
+        let mut node_ids = model.input.map.shards[0].nodes.clone();
+        node_ids.retain(|&node_id| model.is_live(node_id));
+        node_ids.iter().for_each(|&node_id| model.get_node(node_id).is_overloaded = is_overloaded);
+        model.run_rounds(25);
+        for node_id in node_ids {
+            let shards = model.iter_replicas(node_id);
+            let rate: f64 = shards.map(|shard| model.shards[shard.id.0 as usize].operation_rate).sum();
+            assert_eq!(rate < 145_000.0, is_overloaded && !has_delayed_reports, "rate is {rate}");
+        }
+    }
+}
+
+#[test]
 fn change_nothing_in_a_balanced_cluster_that_loses_a_zone() {
     let mut model = build_skewed_model([6; 3], 8);
     model.run_until_still(100);

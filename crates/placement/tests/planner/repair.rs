@@ -197,6 +197,20 @@ fn leave_space_for_writes_and_drop_extra_copies_as_data_grows() {
 }
 
 #[test]
+fn admit_only_extra_copies_that_survive_the_growth_of_an_outage() {
+    const GIB: u64 = 1 << 30;
+    let mut model = Model::new([2; 3], 16, 8);
+    model.shards.iter_mut().for_each(|shard| shard.size_bytes = 3 * GIB);
+    model.disk_bytes = model.list_active_nodes().into_iter().map(|node_id| (node_id, 220 * GIB)).collect();
+    model.stop_nodes(&model.list_zone(0));
+    model.run_rounds(1_100);
+    let copy_count = model.input.map.iter_groups().filter_map(|shard| shard.extra_copy).count();
+    assert!(copy_count >= 40, "copy_count is {copy_count}");
+    model.shards.iter_mut().for_each(|shard| shard.size_bytes += shard.size_bytes / 8);
+    assert_eq!(model.run_rounds(100), 0);
+}
+
+#[test]
 fn cancel_other_copies_for_the_rebuild_of_a_shard_with_one_live_voter() {
     // Moves off the survivor, and then extra copies, fill its slots and do not end.
     for (mode, outage_round_count) in [(NodeMode::Decommissioning, 30), (NodeMode::Active, 920)] {
@@ -358,4 +372,28 @@ fn drop_no_complete_extra_copy_for_space_while_its_shard_has_one_live_voter() {
     model.run_rounds(100);
     assert!(count_copies(&model, false) < other_count);
     assert_eq!(count_copies(&model, true), single_voter_count);
+}
+
+#[test]
+fn add_extra_copy_in_zone_of_target_that_failed_after_its_promotion() {
+    for single_voter_time_s in [0, 10] {
+        let mut model = Model::new([3; 3], 16, 0);
+        let (shard, zone) = (model.input.map.shards[0].clone(), model.list_zone(0));
+        let (sources, others): (Vec<_>, Vec<_>) = zone.into_iter().partition(|id| shard.nodes.contains(id));
+        model.has_standbys = true;
+        model.stop_nodes(&[model.list_zone(2), vec![others[0]]].concat());
+        model.input.settings.max_copies_per_node = 0;
+        model.run_rounds(20);
+        model.input.settings.max_copies_per_node = 4;
+        model.update_descriptor(shard.id).pending_move =
+            Some(zonemeta_protocol::ReplicaMove { from: sources[0], to: others[0] });
+        model.input.loads.get_mut(&shard.id).unwrap().single_voter_time_s = single_voter_time_s;
+        let plan = zonemeta_placement::plan_changes(&model.input);
+        let expected = match single_voter_time_s {
+            0 => zonemeta_protocol::ShardChange::CancelMove,
+            _ => zonemeta_protocol::ShardChange::SetExtraCopy(Some(others[1])),
+        };
+        let change = plan.iter().find(|change| change.shard_id == shard.id).unwrap();
+        assert_eq!(change.action, zonemeta_protocol::PlannedAction::Change(expected));
+    }
 }

@@ -5,12 +5,13 @@
 //! confirm the promotion. A move waits for the learner's rows before the second step. A disk replacement waits before
 //! the last, because an empty voter can commit by its [tail](super::tail), and the voter that it replaces cannot.
 
-use zonemeta_protocol::{DiskFullness, DiskId, NodeId};
+use zonemeta_protocol::{DiskFullness, Feature, NodeId};
 
 use super::Replica;
 use crate::ReplicaContext;
 use crate::command::Command;
 use crate::membership::{Member, MembershipChange, Role};
+use crate::quorum::StandbyPhase;
 use crate::replica_rows::ReplicaHeader;
 
 impl Replica {
@@ -29,6 +30,9 @@ impl Replica {
             && !self.raft.has_pending_reconfiguration()
         {
             self.propose_command(&Command::ChangeMembership(change));
+            if matches!(change, MembershipChange::SetStandbyPhase(StandbyPhase::Leaving)) {
+                self.start_expedited_changes(context);
+            }
         }
         true
     }
@@ -42,12 +46,17 @@ impl Replica {
         // replace that too.
         let complete_index =
             if self.has_granted_tail() { 0 } else { self.get_matched_index(promotion.promoted) };
+        let is_promoted_down = context.view.find_live_peer(promotion.promoted.get_node_id()).is_none();
         let is_replicated = !self.header.membership.are_standbys_voting()
             || self.compute_released_index().max(complete_index) >= self.raft.get_reconfiguration_index()
-            || context.view.find_live_peer(promotion.promoted.get_node_id()).is_none()
-                && self.has_remote_extra_copy(context, self.raft.get_reconfiguration_index());
-        (is_replicated && (change.is_some() || self.find_rebuilding_voter().is_none()))
-            .then_some(MembershipChange::ConfirmPromotion)
+            || is_promoted_down && self.has_remote_extra_copy(context, self.raft.get_reconfiguration_index());
+        if is_replicated {
+            return (change.is_some() || self.find_rebuilding_voter().is_none())
+                .then_some(MembershipChange::ConfirmPromotion);
+        }
+        let may_add_copy =
+            is_promoted_down && Feature::LearnerDuringPromotion.is_enabled(context.cluster_version);
+        self.plan_learner(context, self.header.descriptor.extra_copy.filter(|_| may_add_copy)?)
     }
 
     /// Whether a live extra copy in another zone than this leader's has the entries up to `entry_index`.
@@ -105,10 +114,11 @@ impl Replica {
             Some((learner, voter)) => {
                 Some(MembershipChange::EnterJoint { learner: learner.id, voter: voter.id })
             }
-            None => self.header.descriptor.iter_replica_nodes().find_map(|node_id| {
-                let disk_id = self.find_disk_without_replica(context, node_id)?;
-                Some(MembershipChange::AddLearner { node_id, disk_id })
-            }),
+            None => self
+                .header
+                .descriptor
+                .iter_replica_nodes()
+                .find_map(|node_id| self.plan_learner(context, node_id)),
         }
     }
 
@@ -128,11 +138,12 @@ impl Replica {
             && follower.is_none_or(|follower| follower.has_had_rows != Some(false))
     }
 
-    fn find_disk_without_replica(&self, context: &ReplicaContext, node_id: NodeId) -> Option<DiskId> {
+    /// Returns `None` if the node's current disk is unknown, or has a replica already.
+    fn plan_learner(&self, context: &ReplicaContext, node_id: NodeId) -> Option<MembershipChange> {
         let disk_id = context.view.find_peer(node_id)?.incarnation?.disk_id;
         let mut members = self.header.membership.members.iter();
         (!members.any(|member| (member.id.get_node_id(), member.disk_id) == (node_id, disk_id)))
-            .then_some(disk_id)
+            .then_some(MembershipChange::AddLearner { node_id, disk_id })
     }
 
     /// Iterates over the live learners that are to vote, each with the voter that it replaces.

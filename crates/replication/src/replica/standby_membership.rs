@@ -3,16 +3,44 @@
 
 use std::time::Duration;
 
+use zonemeta_protocol::NodeId;
+
 use super::Replica;
 use super::standby_placement::Placement;
 use crate::ReplicaContext;
-use crate::membership::{Member, MembershipChange};
+use crate::membership::{Member, MembershipChange, Role};
 use crate::quorum::{SharedVote, StandbyPhase};
+use crate::replica_rows::{INITIAL_ENTRY, ReplicaHeader};
 
 /// The longest that a split which is not proposed yet keeps its shard from adding standbys.
 const SPLIT_PAUSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Limits the cost of planning at every advance, for a shard that finds no new standbys.
+const EXPEDITED_CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
+    /// Call after [`Replica::advance`]. A shard whose standbys are leaving, or that a split has just created, cannot survive
+    /// a second failure. It therefore takes the steps to its next standbys at the pace of commits instead of ticks.
+    #[inline]
+    pub fn expedite_standby_change(&mut self, context: &mut ReplicaContext) {
+        let Some(leadership) = &self.leadership else { return };
+        let (membership, now) = (&self.header.membership, context.now.monotonic);
+        let is_new_shard = self.raft.get_term() == INITIAL_ENTRY.term + 1
+            && now < leadership.elected_at + EXPEDITED_CHANGE_TIMEOUT;
+        if (is_new_shard || now < leadership.standby_search.expedited_until)
+            && !self.raft.has_pending_reconfiguration()
+            && (membership.get_standby_phase() != Some(StandbyPhase::Voting)
+                || self.are_standbys_paused(context))
+            && !membership.iter_voters().all(|voter| self.is_voter_loss_free(context, voter))
+        {
+            self.retransmit_to_standbys(context);
+            self.tick_membership(context);
+        }
+    }
+
+    pub(super) fn start_expedited_changes(&mut self, context: &ReplicaContext) {
+        self.get_standby_search_mut().expedited_until = context.now.monotonic + EXPEDITED_CHANGE_TIMEOUT;
+    }
+
     pub(super) fn is_voter_current(&self, context: &ReplicaContext, voter: &Member) -> bool {
         voter.id == self.header.replica_id
             || Self::find_live_member(context, voter).is_some()
@@ -77,6 +105,8 @@ impl Replica {
         let has_standbys = !self.header.membership.standbys.is_empty();
         if has_standbys {
             self.get_standby_search_mut().paused_until = context.now.monotonic + SPLIT_PAUSE_TIMEOUT;
+            self.get_standby_search_mut().probe_index = self.raft.propose_empty_entry();
+            self.start_expedited_changes(context);
         }
         !has_standbys
     }
@@ -96,6 +126,25 @@ impl Replica {
             .is_some_and(|leadership| context.now.monotonic < leadership.standby_search.paused_until)
     }
 
+    /// A voter that failed just before the request still counts as live, and the standbys could not finish leaving without it.
+    fn is_split_ready(&self, context: &ReplicaContext) -> bool {
+        let probe_index = self.leadership.as_ref().map(|leadership| leadership.standby_search.probe_index);
+        self.are_standbys_paused(context) && probe_index <= Some(self.compute_released_index())
+    }
+
+    /// Whether a standby on `node_id` must make way for a voter. If that voter is still being copied, the standby stays,
+    /// because its zone may have no other node for it.
+    fn is_standby_displaced(&self, context: &ReplicaContext, node_id: NodeId) -> bool {
+        let ReplicaHeader { descriptor, membership, .. } = &self.header;
+        let is_ready = |member: &Member| {
+            member.id.get_node_id() == node_id
+                && (member.role != Role::Learner
+                    || self.is_caught_up(member.id) && self.get_replaced_node(node_id) != context.node_id)
+        };
+        descriptor.nodes.contains(&node_id)
+            || self.is_voter_node(node_id) && membership.members.iter().any(is_ready)
+    }
+
     /// Both standbys leave to replace one. Every change of standbys thereby commits an entry on two voters, and a
     /// new standby can skip to it.
     pub(super) fn plan_standby_change(&self, context: &ReplicaContext) -> Option<MembershipChange> {
@@ -108,7 +157,9 @@ impl Replica {
         let has_returned =
             |voter| self.is_voter_current(context, voter) && self.measure_absence(context, voter).is_none();
         // A standby on the node of a voter with a whole vote would fail with it.
-        let is_misplaced = |node_id| self.is_voter_node(node_id) && !self.is_in_absent_zone(context, node_id);
+        let is_misplaced = |node_id| {
+            self.is_standby_displaced(context, node_id) && !self.is_in_absent_zone(context, node_id)
+        };
         let are_useful = !membership.find_member(absent).is_some_and(has_returned)
             && !membership.standbys.iter().any(|standby| {
                 self.is_standby_lost(context, standby) || is_misplaced(standby.id.get_node_id())
@@ -120,7 +171,7 @@ impl Replica {
             StandbyPhase::Joining => Some(StandbyPhase::Voting),
             StandbyPhase::Voting => {
                 let should_leave =
-                    !are_useful || self.has_better_placement(context) || self.are_standbys_paused(context);
+                    !are_useful || self.has_better_placement(context) || self.is_split_ready(context);
                 (should_leave && self.can_standbys_leave(context)).then_some(StandbyPhase::Leaving)
             }
             StandbyPhase::Leaving => Some(StandbyPhase::Retired),

@@ -33,6 +33,10 @@ pub(super) struct StandbySearch {
     refused_at: BTreeMap<NodeId, MonotonicTime>,
     /// Until then, a split needs the shard without standbys.
     pub paused_until: MonotonicTime,
+    /// The standbys leave for that split once the other voter has acknowledged this entry, which follows the request.
+    pub probe_index: u64,
+    /// Until then, each membership change follows the previous one without waiting for a tick.
+    pub expedited_until: MonotonicTime,
 }
 
 /// The lower rank is preferred. Fields are compared in order.
@@ -208,6 +212,7 @@ impl Replica {
                 || self.measure_downtime(context, standby) >= MIN_REPLACEMENT_DELAY
         };
         peer.is_some_and(|peer| peer.is_draining)
+            || context.emptied_nodes.contains(&standby.id.get_node_id())
             || has_fault() && self.is_in_absent_zone(context, standby.id.get_node_id())
     }
 

@@ -87,7 +87,9 @@ impl Replica {
         let (started_at, is_start_unknown) = match heavy_loss_since {
             Some(time) => (time, false),
             // A new peer or a new process of one has not been heard yet.
-            None if peer.heard_at == MonotonicTime::default() => (now, true),
+            None if peer.heard_at == MonotonicTime::default() => {
+                (if peer.incarnation.is_none() { peer.added_at } else { now }, true)
+            }
             None if !peer.is_live => (peer.heard_at, false),
             // A link that drops the entries can still pass the heartbeats. Only the previous leader knew since when.
             None if is_voter

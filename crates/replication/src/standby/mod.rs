@@ -13,8 +13,9 @@ mod stop;
 mod voter;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use zonemeta_protocol::{NodeId, Position, ShardId, StandbyInspection};
+use zonemeta_protocol::{MonotonicTime, NodeId, Position, ShardId, StandbyInspection};
 use zonemeta_storage::StorageResult;
 
 pub(crate) use self::messages::{StandbyAppend, StandbyResponse};
@@ -25,12 +26,17 @@ use crate::message::Body;
 use crate::rollback::{LocalVoter, ReplicaKey};
 use crate::{ReplicaContext, ReplicaId, ShardMessage};
 
+/// After this, the leader's retransmission is due.
+const FIRST_APPEND_TIMEOUT: Duration = Duration::from_millis(100);
+
 /// The standbys of one worker. A removed one stays as a tombstone, until a later one of its shard replaces it.
 #[derive(Default)]
 pub struct Standbys {
     by_shard: BTreeMap<ShardId, Standby>,
     /// Until the next tick. One that has missed its removal may still have an archive.
     replaced: Vec<Standby>,
+    /// The append that has created each new standby, with its expiry time. It waits for the standby's rollback check.
+    first_appends: BTreeMap<ReplicaKey, (ShardMessage, MonotonicTime)>,
     /// Votes and acknowledgements, each with the log write that must be synced first.
     unsynced_replies: VecDeque<(u64, ShardMessage)>,
     /// The latest log write with a record of a standby, unless it is synced.
@@ -57,11 +63,20 @@ impl Standbys {
         if context.log_buffer.len() > log_bytes {
             self.unsynced_write_number = Some(context.log_write_number);
         }
-        let Some(body) = reply else { return };
+        let Some(body) = reply else { return self.handle_first_append(context, (shard_id, to)) };
         let reply = ShardMessage { shard_id, from: to, to: from, body };
         match self.unsynced_write_number {
             Some(write_number) => self.unsynced_replies.push_back((write_number, reply)),
             None => context.send_message(reply),
+        }
+    }
+
+    fn handle_first_append(&mut self, context: &mut ReplicaContext, key: ReplicaKey) {
+        if context.rollback.find_bound(key).is_some()
+            && let Some((message, expires_at)) = self.first_appends.remove(&key)
+            && context.now.monotonic < expires_at
+        {
+            self.handle_message(context, message);
         }
     }
 
@@ -80,6 +95,8 @@ impl Standbys {
             self.replaced.extend(
                 self.by_shard.insert(shard_id, Standby::create(context, shard_id, to, configuration)?),
             );
+            let expires_at = context.now.monotonic + FIRST_APPEND_TIMEOUT;
+            self.first_appends.insert((shard_id, to), (message.clone(), expires_at));
         }
         let standby = self.by_shard.get_mut(&shard_id);
         let remaining = context.handle_rollback_check_message(standby.as_deref(), message);
@@ -103,6 +120,7 @@ impl Standbys {
     }
 
     pub fn handle_tick(&mut self, context: &mut ReplicaContext) -> StorageResult<()> {
+        self.first_appends.retain(|_, &mut (_, expires_at)| context.now.monotonic < expires_at);
         self.replaced.drain(..).try_for_each(|standby| standby.delete_archive(context))?;
         self.by_shard.values_mut().try_for_each(|standby| {
             standby.handle_tick(context);

@@ -99,7 +99,10 @@ impl ReplicaContext {
         neighbors
             .map(|node| node.id)
             .filter(|&id| {
-                id != self.node_id && self.drained_nodes.binary_search(&id).is_err() && !is_excluded(id)
+                id != self.node_id
+                    && self.drained_nodes.binary_search(&id).is_err()
+                    && !self.emptied_nodes.contains(&id)
+                    && !is_excluded(id)
             })
             .take(max_count)
             .collect()

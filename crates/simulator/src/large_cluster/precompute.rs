@@ -26,6 +26,7 @@ pub fn balance_map(
             loads: map.shards.iter().map(measure_load).collect(),
             damaged_shard_ids: Default::default(),
             is_warming_up: false,
+            has_delayed_reports: false,
             settings: Default::default(),
         });
         if plan.is_empty() {

@@ -81,6 +81,7 @@ impl Model {
                 loads: Default::default(),
                 damaged_shard_ids: Default::default(),
                 is_warming_up: false,
+                has_delayed_reports: false,
                 settings: PlannerSettings::default(),
             },
             write_share: WRITE_SHARE,
@@ -153,7 +154,9 @@ impl Model {
     /// The planner does not depend on their zones.
     fn choose_standbys(&self, shard: &ShardDescriptor) -> [NodeId; 2] {
         let node_ids = self.input.map.nodes.iter().map(|node| node.id);
-        let mut candidates = node_ids.filter(|&id| self.is_live(id) && !shard.has_replica_on(id));
+        let mut candidates = node_ids
+            .filter(|&id| self.is_live(id) && !shard.has_replica_on(id))
+            .chain(shard.pending_move.map(|pending| pending.to));
         [(); 2].map(|()| candidates.next().unwrap())
     }
 
@@ -176,7 +179,7 @@ impl Model {
         (shard_id.0 as usize).checked_sub(1).map_or(&map.controller, |index| &map.shards[index])
     }
 
-    fn update_descriptor(&mut self, shard_id: ShardId) -> &mut ShardDescriptor {
+    pub fn update_descriptor(&mut self, shard_id: ShardId) -> &mut ShardDescriptor {
         let map = Arc::make_mut(&mut self.input.map);
         let descriptor =
             (shard_id.0 as usize).checked_sub(1).map_or(&mut map.controller, |index| &mut map.shards[index]);
