@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--duration-s", type=float, default=60, help="minimum time under faults per run")
     add_option("--rate", type=int, default=2000, help="maximum scenarios started per second")
     add_option("--faults", nargs="+", default=[], help="fault scenarios (default: all)")
+    add_option("--repeat", type=int, default=1, help="runs of each scenario per round")
     add_option("--slice", type=int, nargs=2, default=[0, 1], metavar=("INDEX", "COUNT"), help="part of the scenarios")
     add_option("--only", choices=("contract", "faults"), help="run one of the two parts")
     options = parser.parse_args()
@@ -38,6 +39,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--output-dir {options.output_dir} already exists")
     if not 0 <= options.slice[0] < options.slice[1] <= MAX_SLICE_COUNT:
         parser.error(f"--slice is {options.slice}; expected 0 <= INDEX < COUNT <= {MAX_SLICE_COUNT}")
+    if options.repeat < 1:
+        parser.error(f"--repeat is {options.repeat}; expected at least 1")
     return options
 
 

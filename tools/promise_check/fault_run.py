@@ -4,23 +4,26 @@ import argparse
 import asyncio
 import signal
 
+from churn_faults import MIN_NODE_COUNT, summarize_churn
 from client import Client, ClientConfig, RunError
 from cluster import Cluster
 from history import Json, Violation
 from load_run import check_recorded_calls, create_buckets, read_back, read_back_model, run_load_processes
-from second_failures import SecondFailureInjector
+from runbook_procedures import RunbookInjector
 
 SPLIT_INTERVAL_S = 2
 
 
-async def apply_faults(injector: SecondFailureInjector, options: argparse.Namespace) -> None:
+async def apply_faults(injector: RunbookInjector, options: argparse.Namespace) -> None:
     try:
         await asyncio.sleep(3)
         slice_index, slice_count = options.slice
         names = options.faults or list(injector.list_scenarios())[slice_index::slice_count]
-        await injector.run_schedule(options.duration_s, names)
+        await injector.run_schedule(options.duration_s, names * options.repeat)
         await injector.run_scenario("reopen_cluster", injector.reopen_cluster)
         await injector.run_scenario("replace_initial_nodes", injector.replace_initial_nodes)
+        if len(injector.cluster.nodes) >= MIN_NODE_COUNT:
+            await injector.run_scenario("replace_zone", injector.replace_zone)
     except RunError as error:
         injector.violations.append(Violation("recovery", str(error)))
 
@@ -37,7 +40,7 @@ async def record_and_check(
 ) -> tuple[list[Violation], Json]:
     directory = cluster.directory
     client = Client(config, directory / "main.jsonl", str(seed))
-    injector = SecondFailureInjector(cluster, client, seed)
+    injector = RunbookInjector(cluster, client, seed)
     statistics: Json = {"faults": injector.events}
     try:
         await create_buckets(client)
@@ -46,6 +49,7 @@ async def record_and_check(
             splits = asyncio.create_task(injector.probes.split_shards(SPLIT_INTERVAL_S, is_stopped))
             await apply_faults(injector, options)
         await splits
+        statistics["churn"] = summarize_churn(injector.events)
         injector.stop_nodes(cluster.nodes, signal.SIGKILL)
         injector.revive_nodes(cluster.nodes, signal.SIGKILL)
         await injector.wait_for_recovery()

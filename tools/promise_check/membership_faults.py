@@ -51,6 +51,9 @@ class MembershipFaultInjector(RestartFaultInjector):
         await self.disturb_moves(command.done)
         await command
         self.stop_nodes(nodes, signal.SIGKILL)
+        self.remove_nodes(nodes)
+
+    def remove_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
             self.cluster.remove_node(node)
             del self.client.addresses[node.id]
