@@ -15,12 +15,16 @@ use crate::table::TableWriter;
 
 /// One put in this many is looked up in the older filters, to estimate how much it supersedes.
 pub const GARBAGE_SAMPLE_INTERVAL: u64 = 16;
+/// Beside its key, a tombstone has lengths, a sequence and filter bits.
+const TOMBSTONE_OVERHEAD_BYTES: u64 = 8;
 
 struct Flush<'a> {
     store: &'a Store,
     writer: TableWriter<&'a Store>,
     /// Changes from this sequence on keep it, and their tombstone.
     horizon: u64,
+    /// The size of those tombstones, without compression.
+    retained_bytes: u64,
     /// The start of each partition, with the size of its rows that the buffer supersedes.
     garbage: Vec<(&'a [u8], u64)>,
     tombstone_ranges: Vec<KeyRange>,
@@ -41,10 +45,11 @@ pub fn flush_buffer(store: &Store, buffer: &WriteBuffer, pace: &mut Pace<'_>) ->
     // Concurrent merges add no key, so a key that this layout lacks stays absent.
     let mut older = Layout::clone(&store.get_layout());
     delete_ranges(&mut older);
-    let horizon = store.choose_horizon(buffer.get_end_sequence());
+    let horizon = store.choose_horizon(buffer.get_end_sequence())?;
     let mut flush = Flush {
         store,
         horizon,
+        retained_bytes: 0,
         writer: TableWriter::new(store),
         garbage: Vec::new(),
         tombstone_ranges: Vec::new(),
@@ -58,6 +63,7 @@ pub fn flush_buffer(store: &Store, buffer: &WriteBuffer, pace: &mut Pace<'_>) ->
         delete_ranges(layout);
         table.iter().for_each(|table| layout.add_newest_table(table, |_| true));
         layout.history.next_sequence = buffer.get_end_sequence();
+        layout.history.tombstone_sizes.add_interval(buffer.get_end_sequence(), flush.retained_bytes);
         layout.history.raise_horizon(horizon);
         for (range, sequence) in &deleted_ranges {
             layout.history.add_replaced_range(range.clone(), *sequence);
@@ -83,6 +89,9 @@ impl<'a> Flush<'a> {
             let table = &runs.iter().find(|run| run.table.may_contain(hash))?.table;
             Some(table.find_large_row_bytes(key, block_bytes).unwrap_or(table.get_mean_row_bytes()))
         };
+        // A fixed sample could miss the few hot keys of a partition. Each merge of their versions would then cancel the
+        // estimate of other garbage.
+        let sample_seed = self.store.hash_key(&buffer.first_sequence.to_le_bytes());
         let (mut span, mut garbage_bytes) = (TombstoneSpan::default(), 0);
         let mut cursor = BufferCursor::new(buffer, u32::MAX, bounds);
         let mut is_on_row = cursor.seek(bounds.start)?;
@@ -94,12 +103,15 @@ impl<'a> Flush<'a> {
                 self.finish_span(&mut span, key);
                 if value.is_some_and(|value| value.len() > block_bytes) {
                     garbage_bytes += find_superseded_bytes(key, hash).unwrap_or(0);
-                } else if hash.is_multiple_of(GARBAGE_SAMPLE_INTERVAL) {
+                } else if (hash ^ sample_seed).is_multiple_of(GARBAGE_SAMPLE_INTERVAL) {
                     garbage_bytes += find_superseded_bytes(key, hash).unwrap_or(0) * GARBAGE_SAMPLE_INTERVAL;
                 }
                 self.writer.add_row(key, hash, value, sequence, pace)?;
             } else if let Some(row_bytes) = find_superseded_bytes(key, hash).or(sequence.and(Some(0))) {
-                garbage_bytes += row_bytes;
+                // Only a merge frees a retained tombstone, so it must cause one even if it supersedes no row.
+                let retained_bytes = sequence.map_or(0, |_| key.len() as u64 + TOMBSTONE_OVERHEAD_BYTES);
+                self.retained_bytes += retained_bytes;
+                garbage_bytes += row_bytes + retained_bytes;
                 span.add_tombstone(key);
                 self.writer.add_row(key, hash, None, sequence, pace)?;
             }

@@ -1,8 +1,8 @@
 //! The manifest: the file that says which tables make up the engine. It is replaced atomically.
 //!
 //! It holds two equal copies, which share no sector, so that either survives damage to the other. A copy is a magic
-//! number, the format version (`u32`), the encoded [`Manifest`], [`TransferState`], [`LocalRows`] and [`KeyBounds`],
-//! padding, a CRC-32 of all that, and four spare bytes.
+//! number, the format version (`u32`), the encoded [`Manifest`], [`TransferState`], [`LocalRows`], [`KeyBounds`],
+//! [`TombstoneSizes`] and [`PutSizes`], padding, a CRC-32 of all that, and four spare bytes.
 //! The second copy's are a CRC-32 of the file, as in every format version.
 //!
 //! A third copy is a file of its own. Tables are removed and flushes reported only once both files are durable, so after a
@@ -21,7 +21,7 @@ use crate::keys::Bounds;
 use crate::layout::{Layout, Partition, Run, limit_garbage_bytes};
 use crate::local_rows::LocalRows;
 use crate::table::{Table, TableDescriptor, get_table_path};
-use crate::transfer::{ChangeHistory, Staging};
+use crate::transfer::{ChangeHistory, Staging, TombstoneSizes};
 
 pub const MANIFEST_NAME: &str = "manifest";
 const MAGIC: &[u8; 8] = b"zmengine";
@@ -30,7 +30,7 @@ const FORMAT_VERSION: u32 = 4;
 /// Has one copy, no [`TransferState`] or [`LocalRows`], and no block with sequences.
 const PREVIOUS_FORMAT_VERSION: u32 = 3;
 
-declare_stored_types!("manifest", [KeyBounds, LocalRows, Manifest, TransferState]);
+declare_stored_types!("manifest", [KeyBounds, LocalRows, Manifest, PutSizes, TombstoneSizes, TransferState]);
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
@@ -43,6 +43,8 @@ pub struct Manifest {
     local_rows: Option<Arc<LocalRows>>,
     #[serde(skip)]
     key_bounds: KeyBounds,
+    #[serde(skip)]
+    put_sizes: PutSizes,
     /// Whether one of the stored copies is missing, damaged or different.
     #[serde(skip)]
     pub is_damaged: bool,
@@ -51,6 +53,10 @@ pub struct Manifest {
 /// By table ID, [`Table::compute_key_bound`]. Release 0.2.0 takes it for padding, and its padding decodes as no entry.
 #[derive(Default, Serialize, Deserialize)]
 struct KeyBounds(BTreeMap<u64, Vec<u8>>);
+
+/// By table ID, [`TableDescriptor::mean_put_bytes`].
+#[derive(Default, Serialize, Deserialize)]
+struct PutSizes(BTreeMap<u64, u64>);
 
 #[derive(Default, Serialize, Deserialize)]
 struct TransferState {
@@ -141,6 +147,12 @@ impl Manifest {
             key_bounds: KeyBounds(
                 tables.iter().map(|(&id, table)| (id, table.compute_key_bound())).collect(),
             ),
+            put_sizes: PutSizes(
+                tables
+                    .iter()
+                    .filter_map(|(&id, table)| Some((id, table.descriptor.mean_put_bytes?)))
+                    .collect(),
+            ),
             transfer: TransferState::new(layout),
             local_rows: layout.local_rows.clone(),
             is_damaged: false,
@@ -151,7 +163,10 @@ impl Manifest {
     pub fn save(&self, fs: &dyn FileSystem, directory: &Path) -> StorageResult<()> {
         let mut contents = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
         codec::encode_stored_into(&(self, &self.transfer, self.local_rows.as_deref()), &mut contents);
-        codec::encode_stored_into(&self.key_bounds, &mut contents);
+        codec::encode_stored_into(
+            &(&self.key_bounds, &self.transfer.history.tombstone_sizes, &self.put_sizes),
+            &mut contents,
+        );
         let copy_bytes = (contents.len() + 2 * CHECKSUM_BYTES).next_multiple_of(BLOCK_BYTES);
         contents.reserve_exact(2 * copy_bytes - contents.len());
         contents.resize(copy_bytes - 2 * CHECKSUM_BYTES, 0);
@@ -175,9 +190,15 @@ impl Manifest {
     fn decode_body(version: u32, body: &[u8], directory: &Path) -> StorageResult<Manifest> {
         match version {
             FORMAT_VERSION => {
-                let ((manifest, transfer), remainder) = codec::decode_prefix(body)?;
+                let ((manifest, mut transfer), remainder): ((_, TransferState), _) =
+                    codec::decode_prefix(body)?;
                 let (local_rows, remainder) = decode_appendix(remainder)?;
-                Ok(Manifest { transfer, local_rows, key_bounds: decode_appendix(remainder)?.0, ..manifest })
+                let (key_bounds, remainder) = decode_appendix(remainder)?;
+                // Release 0.3.0 takes the rest for padding, and its padding decodes as no entry.
+                let (tombstone_sizes, remainder) = decode_appendix(remainder)?;
+                transfer.history.tombstone_sizes = tombstone_sizes;
+                let (put_sizes, _) = decode_appendix(remainder)?;
+                Ok(Manifest { transfer, local_rows, key_bounds, put_sizes, ..manifest })
             }
             PREVIOUS_FORMAT_VERSION => Ok(codec::decode(body)?),
             version => Err(StorageError::UnsupportedFormat(format!(
@@ -203,6 +224,7 @@ impl Manifest {
         let mut tables = BTreeMap::new();
         for mut descriptor in self.tables.iter().copied() {
             descriptor.max_sequence = self.transfer.max_sequences.get(&descriptor.id).copied();
+            descriptor.mean_put_bytes = self.put_sizes.0.get(&descriptor.id).copied();
             let key_bound = self.key_bounds.0.get(&descriptor.id).map(Vec::as_slice);
             tables.insert(
                 descriptor.id,

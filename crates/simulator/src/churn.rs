@@ -118,7 +118,7 @@ impl World {
         Ok(self.get_time() + if failure == NodeFailure::GracefulStop { 0 } else { EXPOSURE_TIME })
     }
 
-    fn keep_node_stopped(&mut self, node: usize, kind: StopKind) {
+    pub fn keep_node_stopped(&mut self, node: usize, kind: StopKind) {
         self.kill_process(node, kind, self.get_time());
         self.machines[node].conditions.powered_off_until = Nanos::MAX;
     }

@@ -1,10 +1,10 @@
 //! A last phase of some runs: puts fill small disks, all nodes restart, and deletes free the space again.
 //! No node may meet an I/O error.
 
-use zonemeta_protocol::{Condition, DeleteObject, ErrorCode, Location, ObjectContent, Operation, PutObject};
-use zonemeta_storage::FileSystem;
+use zonemeta_protocol::{
+    Condition, DeleteObject, ErrorCode, GarbageEntry, Location, ObjectContent, Operation, PutObject,
+};
 
-use crate::disk::DATA_DIRECTORY;
 use crate::process::StopKind;
 use crate::time::{Nanos, SECOND};
 use crate::world::{CheckResult, World};
@@ -25,10 +25,8 @@ impl World {
         let free_bytes = self.random.choose_item(&FREE_SIZES_BYTES);
         self.scenario.small_disk_bytes = Some(free_bytes);
         self.restart_all_nodes()?;
-        for machine in &self.machines {
-            let space =
-                machine.disk.fs.get_space(DATA_DIRECTORY.as_ref()).map_err(|error| error.to_string())?;
-            machine.disk.fs.set_capacity(space.total_bytes - space.available_bytes + free_bytes);
+        for (node, machine) in self.machines.iter().enumerate() {
+            machine.disk.fs.set_capacity(self.measure_used_bytes(node)? + free_bytes);
         }
         let creation = self.generate_bucket_creation(BUCKET);
         let _exists = self.execute_operation(creation)?;
@@ -86,6 +84,14 @@ impl World {
         }
     }
 
+    pub fn acknowledge_entries(&mut self, bucket: &str, entries: Vec<GarbageEntry>) -> CheckResult {
+        let garbage_ids: Vec<_> = entries.into_iter().map(|entry| entry.garbage_id).collect();
+        if !garbage_ids.is_empty() {
+            self.fetch_output(Operation::AcknowledgeGarbage { bucket: bucket.into(), garbage_ids })?;
+        }
+        Ok(())
+    }
+
     /// Repeats `try_write` until it succeeds, and acknowledges the garbage meanwhile.
     fn wait_for_space(&mut self, try_write: impl Fn(&mut World) -> Result<bool, String>) -> CheckResult {
         let deadline = self.get_time() + RECLAIM_TIMEOUT;
@@ -93,11 +99,8 @@ impl World {
             if self.get_time() > deadline {
                 return Err("deletes and garbage acknowledgements freed no disk space".into());
             }
-            let garbage_ids: Vec<_> =
-                self.fetch_garbage(BUCKET)?.into_iter().map(|entry| entry.garbage_id).collect();
-            if !garbage_ids.is_empty() {
-                self.fetch_output(Operation::AcknowledgeGarbage { bucket: BUCKET.into(), garbage_ids })?;
-            }
+            let entries = self.fetch_garbage(BUCKET)?;
+            self.acknowledge_entries(BUCKET, entries)?;
             self.run_until(self.get_time() + SECOND, |_| false)?;
         }
         Ok(())

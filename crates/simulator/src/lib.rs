@@ -18,6 +18,7 @@ mod large_cluster;
 mod lasting_faults;
 mod latent_damage;
 mod lease_faults;
+mod long_outage;
 mod machine;
 mod network;
 mod operator;
@@ -58,6 +59,11 @@ pub fn run_seed(seed: u64) -> RunReport {
 /// Like [`run_seed`], but the only faults are single nodes' failures, each with the loss of a zone.
 pub fn run_churn_seed(seed: u64) -> RunReport {
     run_world(World::create_for_churn(seed), World::run_churn)
+}
+
+/// Like [`run_seed`], but the only fault is a zone's long outage, on small disks.
+pub fn run_long_outage_seed(seed: u64) -> RunReport {
+    run_world(World::create_for_long_outage(seed), World::run_long_outage)
 }
 
 fn run_world(mut world: World, run: fn(&mut World) -> CheckResult) -> RunReport {

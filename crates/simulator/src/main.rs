@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
-use zonemeta_simulator::{Counters, RunReport, run_churn_seed, run_seed};
+use zonemeta_simulator::{Counters, RunReport, run_churn_seed, run_long_outage_seed, run_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -24,6 +24,9 @@ struct Arguments {
     /// Fail one node at a time and lose a zone meanwhile, instead of injecting random faults
     #[arg(long)]
     churn: bool,
+    /// Keep a zone down for 20 outcome retentions on small disks, instead of injecting random faults
+    #[arg(long, conflicts_with = "churn")]
+    long_outage: bool,
     /// Default: the number of cores
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -156,7 +159,11 @@ fn main() -> ExitCode {
     // A trace blocks while its reader does.
     let timeout =
         if arguments.trace { Duration::MAX } else { Duration::from_secs(arguments.timeout_s.get()) };
-    let run_seed = if arguments.churn { run_churn_seed } else { run_seed };
+    let run_seed = match (arguments.churn, arguments.long_outage) {
+        (true, _) => run_churn_seed,
+        (_, true) => run_long_outage_seed,
+        _ => run_seed,
+    };
     let summary = run_seeds(run_seed, arguments.seeds, thread_count, max_failure_count, timeout);
     summary.print_totals(start.elapsed());
     if summary.failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use zonemeta_simulator::{Counters, run_churn_seed, run_seed};
+use zonemeta_simulator::{Counters, run_churn_seed, run_long_outage_seed, run_seed};
 
 fn check_seeds(seeds: Range<u64>) {
     let mut activity = Counters::default();
@@ -47,6 +47,11 @@ fn survive_zone_loss_during_churn() {
             "reproduce with zonemeta-simulator --churn --seeds {seed} --trace"
         );
     }
+}
+
+#[test]
+fn use_bounded_space_through_a_long_outage() {
+    assert_eq!(run_long_outage_seed(0).failure, None);
 }
 
 #[test]

@@ -60,8 +60,8 @@ pub trait RowStaging: Send {
 pub trait RowTransfer {
     /// Returns a sequence that no later write is below.
     fn get_change_sequence(&self) -> u64;
-    /// Keeps the changes from `first_sequence` on exportable, also after a restart. Until the first call, the engine
-    /// keeps none beyond a flush.
+    /// Keeps the changes from `first_sequence` on exportable, also after a restart, while their tombstones are a small
+    /// part of the engine. Until the first call, the engine keeps none beyond a flush.
     fn retain_changes(&self, first_sequence: u64);
     fn create_export(&self) -> Box<dyn RowExport>;
     /// Returns an upper estimate of an export of `span`.

@@ -52,7 +52,7 @@ impl Merge {
     pub fn run(self, store: &Store, pace: &mut Pace<'_>) -> StorageResult<()> {
         let missed_bytes = Cell::new(0);
         let pacer = &mut MergePacer::new(&missed_bytes, pace);
-        let horizon = store.choose_horizon(store.get_layout().history.next_sequence);
+        let horizon = store.choose_horizon(store.get_layout().history.next_sequence)?;
         let keeps_tombstones = matches!(self, Merge::Parts(_));
         let parts = match self {
             Merge::Parts(parts) => parts,

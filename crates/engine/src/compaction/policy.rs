@@ -61,11 +61,12 @@ pub fn plan_merge(
         return Some(merge);
     }
     // Merges for space go first when waste is twice its allowance, so that tier merges cannot starve them.
-    let plan_space_merge = |slack| {
-        planner
-            .plan_garbage_merge(slack)
-            .filter(has_room)
-            .or_else(|| plan_unused_merge(slack * planner.compute_allowance(UNUSED_DIVISOR)))
+    let plan_space_merge = |slack: u64| {
+        let allowance_bytes = slack * planner.compute_allowance(UNUSED_DIVISOR);
+        // The larger waste goes first. Under continuous deletes, a garbage merge is always due while space is low.
+        plan_unused_merge(allowance_bytes.max(planner.sum_garbage_bytes()))
+            .or_else(|| planner.plan_garbage_merge(slack).filter(has_room))
+            .or_else(|| plan_unused_merge(allowance_bytes))
     };
     // The reverse must not happen either, because write pressure would stop the deletes that free space.
     // Excess partitions go before tier merges, because each flush adds a run to every partition.
@@ -240,11 +241,14 @@ impl Planner<'_> {
         })
     }
 
+    fn sum_garbage_bytes(&self) -> u64 {
+        self.layout.get_partitions().iter().map(|partition| partition.garbage_bytes).sum()
+    }
+
     /// Merges all runs of the partition with the highest share of superseded rows.
     fn plan_garbage_merge(&self, slack: u64) -> Option<Merge> {
         let partitions = self.layout.get_partitions();
-        let garbage_bytes: u64 = partitions.iter().map(|partition| partition.garbage_bytes).sum();
-        if garbage_bytes <= slack * self.compute_allowance(GARBAGE_DIVISOR) {
+        if self.sum_garbage_bytes() <= slack * self.compute_allowance(GARBAGE_DIVISOR) {
             return None;
         }
         let compute_permille = |index: usize| {

@@ -77,6 +77,7 @@ impl MetadataBuilder {
         let descriptor = TableDescriptor {
             id,
             max_sequence: None,
+            mean_put_bytes: None,
             row_count: self.row_count as u64,
             data_bytes: self.data_bytes,
             index_bytes: self.index.list.len() as u32,

@@ -68,6 +68,10 @@ pub struct TableDescriptor {
     /// The highest change sequence that a block stores. The manifest has it apart from the other fields.
     #[serde(skip)]
     pub max_sequence: Option<u64>,
+    /// The mean stored size of the rows that are no tombstones, if it is known to differ from that of all rows. The manifest
+    /// has it apart from the other fields.
+    #[serde(skip)]
+    pub mean_put_bytes: Option<u64>,
 }
 
 pub struct Table {
@@ -180,8 +184,10 @@ impl Table {
         self.index.get_memory_bytes() + self.filter.as_bytes().len()
     }
 
+    /// Excludes tombstones, which would hide the size of the rows that later writes supersede.
     pub fn get_mean_row_bytes(&self) -> u64 {
-        self.descriptor.data_bytes / self.descriptor.row_count.max(1)
+        let TableDescriptor { mean_put_bytes, data_bytes, row_count, .. } = self.descriptor;
+        mean_put_bytes.unwrap_or(data_bytes / row_count.max(1))
     }
 
     /// A row that is much larger than `block_bytes` takes most of its block. The mean would hide it among small rows.

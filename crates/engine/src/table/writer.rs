@@ -27,6 +27,10 @@ pub struct TableWriter<S: Deref<Target = Store>> {
     block: BlockBuilder,
     metadata: MetadataBuilder,
     max_sequence: Option<u64>,
+    /// Of the rows from `add_row`. The sizes are without compression.
+    put_count: u64,
+    put_bytes: u64,
+    tombstone_bytes: u64,
 }
 
 impl<S: Deref<Target = Store>> Drop for TableWriter<S> {
@@ -48,6 +52,9 @@ impl<S: Deref<Target = Store>> TableWriter<S> {
             block: BlockBuilder::new(store.options.block_bytes),
             metadata: MetadataBuilder::new(store.hash_seed),
             max_sequence: None,
+            put_count: 0,
+            put_bytes: 0,
+            tombstone_bytes: 0,
             store,
         }
     }
@@ -62,6 +69,13 @@ impl<S: Deref<Target = Store>> TableWriter<S> {
         sequence: Option<u64>,
         pace: &mut Pace<'_>,
     ) -> StorageResult<()> {
+        match value {
+            Some(value) => {
+                self.put_count += 1;
+                self.put_bytes += (key.len() + value.len()) as u64;
+            }
+            None => self.tombstone_bytes += key.len() as u64,
+        }
         if self.block.is_full(&self.metadata.last_key, key, value) {
             self.finish_block();
             self.write_pending(self.pending.len() / CHUNK_BYTES * CHUNK_BYTES, pace)?;
@@ -155,6 +169,10 @@ impl<S: Deref<Target = Store>> TableWriter<S> {
         }
         let (mut descriptor, metadata) = self.metadata.encode_metadata(self.id);
         descriptor.max_sequence = self.max_sequence;
+        descriptor.mean_put_bytes = (self.put_count > 0 && self.tombstone_bytes > 0).then(|| {
+            let put_share = self.put_bytes as f64 / (self.put_bytes + self.tombstone_bytes) as f64;
+            (descriptor.data_bytes as f64 * put_share) as u64 / self.put_count
+        });
         self.pending.extend_from_slice(&metadata);
         self.write_pending(self.pending.len(), pace)?;
         self.file.as_mut().expect("the metadata was written").sync()?;

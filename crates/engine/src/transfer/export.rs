@@ -192,7 +192,8 @@ pub fn estimate_span_bytes(version: &Version, span: &ExportSpan) -> u64 {
     let mut size_bytes = buffers.iter().map(|buffer| buffer.estimate_size_bytes(get_bounds(span))).sum();
     for index in layout.find_partitions(get_bounds(span)) {
         let bounds = layout.get_bounds(index).intersect(get_bounds(span));
-        let runs = iter_changed_runs(layout, index, span.first_sequence);
+        let first_sequence = span.first_sequence.filter(|&sequence| sequence >= layout.history.horizon);
+        let runs = iter_changed_runs(layout, index, first_sequence);
         size_bytes += runs.map(|run| run.table.estimate_size_bytes(bounds)).sum::<u64>();
     }
     size_bytes

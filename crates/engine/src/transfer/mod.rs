@@ -10,7 +10,7 @@ use bytes::Bytes;
 use zonemeta_storage::{ExportSpan, KeySpan, RowExport, RowStaging, RowTransfer};
 
 use self::export::Export;
-pub use self::history::ChangeHistory;
+pub use self::history::{ChangeHistory, TombstoneSizes};
 use self::staging::StagingHandle;
 pub use self::staging::{Staging, StagingRegistry};
 use crate::TieredEngine;

@@ -127,6 +127,40 @@ fn export_only_the_changes_after_merges_and_a_restart() {
 }
 
 #[test]
+fn bound_retained_tombstones_through_restarts_and_then_export_all_rows() {
+    const ROW_COUNT: u64 = 4000;
+    let build_key = |index: u64| index.wrapping_mul(0x9E37_79B9_7F4A_7C15).to_be_bytes();
+    // A tombstone supersedes a row of a table, or one of its own write buffer.
+    for row_lifetime in [ROW_COUNT, 0] {
+        let fs = MemoryFileSystem::default();
+        let mut engine = open_engine(&fs).unwrap();
+        let put_row = |engine: &TieredEngine, index| {
+            let value = Vec::from_iter((1..12).flat_map(|factor| build_key(index * factor + factor)));
+            write_rows(engine, |builder| builder.put_row(&build_key(index), &value));
+            finish_background_work(engine).unwrap();
+        };
+        (0..ROW_COUNT).for_each(|index| put_row(&engine, index));
+        let measure_bytes = |engine: &TieredEngine| engine.estimate_size_bytes(&[], &get_all_keys().1);
+        let (initial_bytes, first_sequence) = (measure_bytes(&engine), engine.get_change_sequence());
+        for index in ROW_COUNT..12 * ROW_COUNT {
+            engine.retain_changes(first_sequence);
+            put_row(&engine, index);
+            // These rows keep the tombstones from being dense, which a merge would drop them for.
+            put_row(&engine, index % 50);
+            write_rows(&engine, |builder| builder.delete_row(&build_key(index - row_lifetime)));
+            if index % 1000 == 0 {
+                engine.flush().unwrap();
+                engine = restart_engine(engine, &fs);
+                let size_bytes = measure_bytes(&engine);
+                assert!(size_bytes < initial_bytes * 7 / 4, "{initial_bytes} bytes grew to {size_bytes}");
+            }
+        }
+        let chunks = export_chunks(&engine, &vec![(get_all_keys().1, Some(first_sequence))]);
+        assert_eq!(chunks, export_chunks(&engine, &vec![(get_all_keys().1, None)]));
+    }
+}
+
+#[test]
 fn reject_malformed_chunks_and_ignore_a_discarded_staging() {
     let fs = MemoryFileSystem::default();
     let [sender, receiver] = [&MemoryFileSystem::default(), &fs].map(|fs| open_engine(fs).unwrap());
