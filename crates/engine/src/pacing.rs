@@ -1,11 +1,13 @@
-//! Runs the I/O scheduler on real time.
+//! Runs the schedulers of the disk and the processor on real time.
 
-use std::sync::Mutex;
-use std::time::Instant;
+use std::cell::RefCell;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use rustix::time::{ClockId, clock_gettime};
 use zonemeta_protocol::MonotonicTime;
-use zonemeta_storage::IoScheduler;
+use zonemeta_storage::{IoScheduler, WorkClass};
 
 /// A quarter of a core that a worker saturates. The tenth of nice 10 does not keep up with that worker's writes.
 const BACKGROUND_NICE_VALUE: i32 = 5;
@@ -28,6 +30,34 @@ impl SharedScheduler {
         let mut scheduler = self.scheduler.lock().expect("the scheduler does not panic");
         update(&mut scheduler, MonotonicTime::default() + self.origin.elapsed())
     }
+}
+
+thread_local! {
+    /// The thread's scheduler, and its CPU time at the start of its current slice.
+    static PACED_THREAD: RefCell<Option<(Arc<SharedScheduler>, Duration)>> = const { RefCell::new(None) };
+}
+
+fn read_thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+/// Starts a slice of background work on the calling thread. A thread that never calls this is not paced.
+pub fn start_slice(scheduler: &Arc<SharedScheduler>) {
+    PACED_THREAD.set(Some((scheduler.clone(), read_thread_cpu_time())));
+}
+
+/// Charges the current slice to `class`, sleeps for its pause, and starts the next. The caller must hold no lock.
+pub(crate) fn finish_slice(class: WorkClass, backlog: f64) {
+    PACED_THREAD.with_borrow_mut(|thread| {
+        let Some((scheduler, started_at)) = thread else { return };
+        let cpu_time = read_thread_cpu_time();
+        let slice = cpu_time - std::mem::replace(started_at, cpu_time);
+        std::thread::sleep(
+            scheduler.update_scheduler(|scheduler, now| {
+                scheduler.processor.charge_slice(now, class, slice, backlog)
+            }),
+        );
+    });
 }
 
 /// Gives the calling thread the CPU priority of background work.

@@ -8,9 +8,10 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use zonemeta_protocol::MonotonicTime;
-use zonemeta_storage::{IoScheduler, StorageResult, WriteClass};
+use zonemeta_storage::{IoScheduler, StorageResult, WorkClass, WriteClass};
 
-use crate::pacing::move_to_next_core;
+use crate::compaction::compute_merge_backlog;
+use crate::pacing::{finish_slice, move_to_next_core, start_slice};
 use crate::store::Store;
 use crate::{SharedScheduler, lower_thread_priority};
 
@@ -81,6 +82,7 @@ impl BackgroundThread {
         if self.class == WriteClass::Scrub || !self.store.options.rotates_cores {
             lower_thread_priority();
         }
+        start_slice(&self.scheduler);
         if catch_unwind(AssertUnwindSafe(|| work(self))).is_err() {
             self.store.coordinator.record_failure(&io::Error::other("a background thread panicked").into());
         }
@@ -164,6 +166,11 @@ impl BackgroundThread {
         // Beside saturated workers, a merge that yields gets a sixth of a core, which a slow machine's writes exceed.
         let is_behind = self.store.options.rotates_cores && self.store.compute_write_pressure() > 0.0;
         if self.class != WriteClass::Flush && !is_behind {
+            let backlog = match self.class {
+                WriteClass::Compaction => compute_merge_backlog(&self.store.get_layout()),
+                _ => 0.0,
+            };
+            finish_slice(WorkClass::Merge, backlog);
             std::thread::yield_now();
         }
         if size_bytes == 0 {

@@ -4,9 +4,9 @@
 //! which includes the waits for the disk and the processor. The pause is limited, so a job always advances.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
+use zonemeta_storage::WorkClass;
 use zonemeta_storage::{RowReader, StorageResult};
 
 use crate::Job;
@@ -17,12 +17,6 @@ use crate::read_job::RequestJob;
 const MAX_RUNNING_COUNT: usize = 2;
 /// A request has up to 80 KB, and these must leave most of the read budget to others.
 const MAX_QUEUED_COUNT: usize = 64;
-/// The pause rises between these loads of the worker, which exclude the pages themselves.
-const LOW_LOAD: f64 = 0.4;
-const HIGH_LOAD: f64 = 0.85;
-/// Leaves bulk jobs a twentieth of the time.
-const MAX_PAUSE_RATIO: f64 = 19.0;
-const MAX_PAUSE: Duration = Duration::from_millis(250);
 
 type PageFunction = Box<dyn FnOnce(&dyn RowReader) -> StorageResult<JobResult> + Send>;
 
@@ -39,8 +33,7 @@ pub(crate) struct BulkReads {
 
 impl BulkReads {
     pub fn set_load(&mut self, load: f64) {
-        let excess = ((load - LOW_LOAD) / (HIGH_LOAD - LOW_LOAD)).clamp(0.0, 1.0);
-        self.pause_ratio = MAX_PAUSE_RATIO * excess * excess;
+        self.pause_ratio = WorkClass::Bulk.compute_pause_ratio(load, 0.0, 1);
     }
 
     #[inline]
@@ -82,7 +75,7 @@ impl BulkReads {
 
     pub fn finish_job(&mut self, now: MonotonicTime, started_at: MonotonicTime) {
         self.running_count -= 1;
-        self.paused_until = now + (now - started_at).mul_f64(self.pause_ratio).min(MAX_PAUSE);
+        self.paused_until = now + (now - started_at).mul_f64(self.pause_ratio).min(WorkClass::MAX_PAUSE);
     }
 
     pub fn take_expired_job(&mut self, now: MonotonicTime) -> Option<RequestJob> {
@@ -92,6 +85,8 @@ impl BulkReads {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]

@@ -11,7 +11,7 @@ use zonemeta_storage::StorageResult;
 
 use crate::admission::{Arrival, Caller, EffectBuffer, TARGET_QUEUE_DELAY};
 use crate::redirect::check_range;
-use crate::service::Service;
+use crate::service::{Confirmation, Service};
 use crate::worker::NodeContext;
 
 /// A request waits this long for an election before its client tries another replica, because an election
@@ -61,7 +61,7 @@ pub(crate) struct Shard {
     /// No service starts below this applied index.
     service_start_index: u64,
     held: VecDeque<AdmittedRequest>,
-    /// Requests other than writes, which are evaluated once their round is confirmed.
+    /// Requests other than writes and most gets, which are evaluated once their round is confirmed.
     unconfirmed: VecDeque<(ConfirmationRound, AdmittedRequest)>,
     /// Whether [`Shard::advance`] is due.
     pub is_dirty: bool,
@@ -166,12 +166,21 @@ impl Shard {
             && !(may_propose && self.replica.is_transferring())
             && (is_confirmed || self.replica.is_quorum_responsive(context))
         {
-            if is_confirmed || matches!(admitted.request, ShardRequest::Write(_)) {
-                let replica = &mut self.replica;
-                return service.handle_request(context, replica, effect_buffer, admitted, is_confirmed);
-            }
-            self.unconfirmed.push_back((self.replica.request_round(), admitted));
-            return Ok(());
+            let confirmation = match admitted.request {
+                _ if is_confirmed => Confirmation::Complete,
+                ShardRequest::Write(_) => Confirmation::Unrequested,
+                // The end of the term would reject its answer, whereas a waiting request is redirected.
+                ShardRequest::Get { .. }
+                    if effect_buffer.may_hold_answer() && !self.replica.is_transferring() =>
+                {
+                    Confirmation::Requested(self.replica.request_round())
+                }
+                _ => {
+                    self.unconfirmed.push_back((self.replica.request_round(), admitted));
+                    return Ok(());
+                }
+            };
+            return service.handle_request(context, &mut self.replica, effect_buffer, admitted, confirmation);
         }
         let leader = match self.replica.get_leader_hint(context) {
             LeaderHint::Known(node_id) => Some(node_id),

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use zonemeta_storage::StorageResult;
 
 use self::pacer::MergePacer;
-pub use self::policy::{compute_merge_pressure, plan_merge, plan_range_merge};
+pub use self::policy::{compute_merge_backlog, compute_merge_pressure, plan_merge, plan_range_merge};
 pub use self::tombstones::{TombstoneRange, TombstoneSpan};
 use crate::Pace;
 use crate::cursor::{Cursor, MergeCursor};

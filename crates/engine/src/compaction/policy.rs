@@ -17,6 +17,8 @@ const GROWTH_FACTOR: u64 = 6;
 const MAX_RUN_COUNT: usize = 20;
 /// The run count of one partition that adds no write pressure, and the one that stops admission.
 const RUN_COUNT_LIMITS: (f64, f64) = (24.0, 64.0);
+/// From this count, merges no longer pause for requests. Write pressure delays none yet.
+const UNPACED_RUN_COUNT: usize = 36;
 /// Superseded rows, and the parts of tables that no run covers, may each take this fraction of the engine.
 const GARBAGE_DIVISOR: u64 = 5;
 const UNUSED_DIVISOR: u64 = 16;
@@ -99,7 +101,8 @@ fn get_mergeable_runs(layout: &Layout, index: usize) -> &[Run] {
     &runs[..runs.iter().take_while(|run| !run.table.has_damage(bounds)).count()]
 }
 
-pub fn compute_merge_pressure(layout: &Layout) -> f64 {
+/// Returns the most mergeable runs of any partition.
+fn count_max_runs(layout: &Layout) -> f64 {
     let run_count = layout.get_partitions().iter().enumerate().fold(0, |max_count, (index, partition)| {
         if partition.runs.len() > max_count {
             get_mergeable_runs(layout, index).len().max(max_count)
@@ -107,8 +110,17 @@ pub fn compute_merge_pressure(layout: &Layout) -> f64 {
             max_count
         }
     });
+    run_count as f64
+}
+
+pub fn compute_merge_pressure(layout: &Layout) -> f64 {
     let (low, high) = RUN_COUNT_LIMITS;
-    ((run_count as f64 - low) / (high - low)).max(0.0)
+    ((count_max_runs(layout) - low) / (high - low)).max(0.0)
+}
+
+/// Returns 0 while merges keep up, and 1 at [`UNPACED_RUN_COUNT`].
+pub fn compute_merge_backlog(layout: &Layout) -> f64 {
+    (count_max_runs(layout) - MAX_RUN_COUNT as f64).max(0.0) / (UNPACED_RUN_COUNT - MAX_RUN_COUNT) as f64
 }
 
 impl Layout {

@@ -4,18 +4,22 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use zonemeta_storage::{ExportSpan, RowExport, StorageResult, TableChunk, WriteBatchBuilder};
+use zonemeta_storage::{ExportSpan, RowExport, StorageResult, TableChunk, WorkClass, WriteBatchBuilder};
 
 use super::ChangeHistory;
 use crate::buffer::{BufferCursor, WriteBuffer};
 use crate::cursor::{Cursor, MergeCursor};
 use crate::keys::Bounds;
 use crate::layout::{Layout, Run};
+use crate::pacing::finish_slice;
 use crate::store::{Store, Version};
 use crate::table::{Access, ChunkBuilder, TableCursor};
 
 /// A chunk ends after this many times its size in unchanged rows, which bounds the duration of a read.
 const MAX_SKIPPED_CHUNK_COUNT: usize = 4;
+
+/// About 0.3 ms of CPU time.
+const SLICE_ROW_COUNT: usize = 512;
 
 pub struct Export {
     store: Arc<Store>,
@@ -133,9 +137,14 @@ impl Export {
         chunk_bytes: usize,
     ) -> StorageResult<Vec<u8>> {
         let (mut builder, mut skipped_bytes) = (ChunkBuilder::new(self.store.options.block_bytes), 0);
+        let mut row_count = 0;
         while let Some((key, value, _)) = merge.get_row()
             && builder.get_size_bytes() + skipped_bytes / MAX_SKIPPED_CHUNK_COUNT < chunk_bytes
         {
+            row_count += 1;
+            if row_count % SLICE_ROW_COUNT == 0 {
+                finish_slice(WorkClass::Repair, 0.0);
+            }
             let is_exported = if first_sequence.is_some() {
                 merge.get_sequence() >= first_sequence
             } else {

@@ -44,6 +44,8 @@ const TARGET_READ_DELAY: Duration = Duration::from_millis(50);
 const MAX_READ_BYTES: usize = 16 << 20;
 /// Copies of the map, the catalog and replica statuses per round. It also bounds the time spent on them.
 const MAX_WORKER_REPLY_BYTES: usize = 2 << 20;
+/// About 2,500 typical answers. Only the reads in progress can exceed it.
+const MAX_HELD_ANSWER_BYTES: usize = 1 << 20;
 const MAX_ORDINARY_REPLY_BYTES: usize = 4 << 10;
 /// The memory of a request in progress beyond its encoded size.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
@@ -131,6 +133,8 @@ pub(crate) struct EffectBuffer {
     paced_charges: VecDeque<(MonotonicTime, Charge)>,
     /// Whether writes have reached half of the rate that their pressure allows. The I/O scheduler resets it.
     pub has_paced_writes: bool,
+    /// The answers that wait for the confirmation of their leader.
+    pub held_answer_bytes: usize,
     /// The replies in `effects`.
     response_bytes: usize,
     /// The large ones stay in `read_bytes` until the host takes them.
@@ -157,6 +161,7 @@ impl EffectBuffer {
             paced_bytes: Budget::default(),
             paced_charges: VecDeque::new(),
             has_paced_writes: false,
+            held_answer_bytes: 0,
             response_bytes: 0,
             response_charges: Vec::new(),
             record_bytes: 0,
@@ -300,6 +305,11 @@ impl EffectBuffer {
         self.read_batch.take_due_jobs(self.now, self.request_interval_ms, effects);
         self.response_bytes = 0;
         self.response_charges.drain(..).for_each(|charge| self.read_bytes.release_charge(charge));
+    }
+
+    /// Whether a get may be evaluated before its confirmation.
+    pub fn may_hold_answer(&self) -> bool {
+        self.held_answer_bytes < MAX_HELD_ANSWER_BYTES
     }
 
     pub fn has_worker_reply_capacity(&self) -> bool {

@@ -17,8 +17,6 @@ use zonemeta_protocol::{MAX_CONGESTED_CLIENT_DELAY, compute_level};
 pub(crate) use self::cycle::Batching;
 pub(crate) use self::processor::WorkerLoads;
 
-/// From this load on, a worker has no time to spare for background work.
-pub(crate) const SATURATED_LOAD: f64 = 0.92;
 /// The replication cycle at level 1.
 const MAX_CYCLE_INTERVAL: Duration = Duration::from_millis(8);
 /// Workers share a grid, and so their syncs, only if their cycles are exactly equal.

@@ -21,7 +21,8 @@ use zonemeta_replication::{
 use zonemeta_storage::StorageResult;
 
 use self::split::{ProposedSplit, SplitRequest};
-use self::unconfirmed::{PendingRequest, UnconfirmedAnswer};
+pub(crate) use self::unconfirmed::Confirmation;
+use self::unconfirmed::{PendingRequest, UnconfirmedAnswer, build_unconfirmed_rejection};
 use crate::Effect;
 use crate::admission::{EffectBuffer, Sample};
 use crate::load::LoadMeter;
@@ -139,22 +140,22 @@ impl Service {
         self.callers.values().any(|pending| pending.caller.is_mutation)
     }
 
-    /// `is_confirmed` says that a round has confirmed leadership since the request arrived. Otherwise the answer waits
-    /// for a commit or a round.
+    /// Unless `confirmation` is complete, the answer waits for a commit or a round.
     pub fn handle_request(
         &mut self,
         context: &ReplicaContext,
         replica: &mut Replica,
         effect_buffer: &mut EffectBuffer,
         AdmittedRequest { caller, request, queue_deadline, .. }: AdmittedRequest,
-        is_confirmed: bool,
+        confirmation: Confirmation,
     ) -> StorageResult<()> {
         let reply_id = ReplyId(self.next_reply_id);
         self.next_reply_id += 1;
         let flow = caller.charge.flow;
         let (_, last_index) = replica.get_last_entry();
-        let confirming_index = if is_confirmed { 0 } else { last_index + 1 };
-        self.callers.insert(reply_id, PendingRequest { caller, queue_deadline, confirming_index });
+        let confirming_index = if confirmation == Confirmation::Complete { 0 } else { last_index + 1 };
+        self.callers
+            .insert(reply_id, PendingRequest { caller, queue_deadline, confirming_index, confirmation });
         let (log_index, build_reply): (_, BuildReply) = match request {
             ShardRequest::StartVerification => (Ok(replica.propose_verification()), |replica, log_index| {
                 // A recovery can start from the extra copy.
@@ -307,13 +308,10 @@ impl Service {
 
     /// Rejects every unanswered request. A mutation may have been proposed, so its outcome is unknown.
     pub fn reject_callers(&mut self, effect_buffer: &mut EffectBuffer) {
-        self.unconfirmed_answers.clear();
+        effect_buffer.held_answer_bytes -=
+            self.unconfirmed_answers.drain(..).map(|answer| answer.size_bytes).sum::<usize>();
         for (_, PendingRequest { caller, .. }) in self.callers.drain() {
-            let rejection = if caller.is_mutation {
-                Rejection::Indeterminate
-            } else {
-                Rejection::NotLeader { leader: None }
-            };
+            let rejection = build_unconfirmed_rejection(&caller);
             effect_buffer.answer_caller(caller, Err(rejection));
         }
     }

@@ -7,13 +7,14 @@ use zonemeta_replication::ShardMessage;
 
 use super::Worker;
 use crate::flow_control::{
-    LoadEstimator, SATURATED_LOAD, compute_cycle_interval, compute_frame_interval,
-    compute_request_interval_ms,
+    LoadEstimator, compute_cycle_interval, compute_frame_interval, compute_request_interval_ms,
 };
 
 #[derive(Default)]
 pub(super) struct Pacing {
     load: LoadEstimator,
+    /// Of the busiest worker.
+    pub node_load: f64,
     /// When the first of the messages that wait for a congested path is due.
     pub release_at: Option<MonotonicTime>,
 }
@@ -34,8 +35,7 @@ impl Worker {
             .loads
             .publish_load(self.index, self.pacing.load.record_sample(now, runnable_time));
         self.effect_buffer.bulk_reads.set_load(load);
-        // Longer cycles can no longer make room for repair.
-        self.context.repair.usage.is_processor_busy = load >= SATURATED_LOAD;
+        self.pacing.node_load = load;
         self.batching.requested_interval = compute_cycle_interval(load);
         self.effect_buffer.request_interval_ms = compute_request_interval_ms(load, &self.context.view);
     }

@@ -28,6 +28,7 @@ impl Worker {
         };
         let mut usage = std::mem::take(&mut self.context.repair.usage);
         usage.is_leading = usage.is_receiving && self.shards.values().any(|shard| shard.is_leader());
+        scheduler.processor.record_load(self.pacing.node_load, self.node.settings.worker_count);
         scheduler.record_demand(now, usage, urgency);
         self.context.repair.disk_share = scheduler.assign_repair_share(now, self.index, usage);
         self.maintenance.flush_pressure = scheduler.get_flush_pressure();

@@ -17,7 +17,7 @@ use crate::message::{Body, Kind, RaftMessage};
 use crate::{ReplicaContext, ReplicaId};
 
 /// A round that had not started when it was requested.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ConfirmationRound {
     term: u64,
     number: u64,
@@ -62,13 +62,15 @@ impl Replica {
         ConfirmationRound { term: self.raft.get_term(), number: rounds.get_started_number() + 1 }
     }
 
+    pub fn is_round_confirmed(&self, round: ConfirmationRound) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.rounds.confirmed_number >= round.number)
+            && self.get_serving_term() == Some(round.term)
+    }
+
     pub fn get_round_status(&self, context: &ReplicaContext, round: ConfirmationRound) -> RoundStatus {
-        let confirmed_number = self.leadership.as_ref().map(|leadership| leadership.rounds.confirmed_number);
-        if self.get_serving_term() != Some(round.term) {
-            RoundStatus::Failed
-        } else if confirmed_number >= Some(round.number) {
+        if self.is_round_confirmed(round) {
             RoundStatus::Confirmed
-        } else if self.is_quorum_responsive(context) {
+        } else if self.get_serving_term() == Some(round.term) && self.is_quorum_responsive(context) {
             RoundStatus::Pending
         } else {
             RoundStatus::Failed

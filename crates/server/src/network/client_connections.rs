@@ -32,7 +32,7 @@ const WORKER_QUEUE_BYTES: usize = 32 << 20;
 /// A commit takes several rounds on two nodes, so a round that follows the lower bound lasts about a millisecond. The
 /// upper bound leaves the worker half of its time, however many connections overload it.
 const READS_PER_ROUND: RangeInclusive<usize> = 32..=512;
-/// Between those bounds a readable socket waits for this many rounds. A longer backlog forms in the worker.
+/// Between those bounds a readable or due socket waits for this many rounds. A longer backlog forms in the worker.
 const SOCKET_WAIT_ROUND_COUNT: usize = 8;
 /// Many times what a round evaluates, so that the backlog of a few connections forms in the worker, which measures
 /// its delay, and not in their sockets.
@@ -238,7 +238,10 @@ impl ClientConnections {
         self.router.push_response(connection, response);
     }
 
-    /// Passes this round's responses to their workers, and writes to the sockets that are due.
+    /// Passes this round's responses to their workers, and writes to the sockets that have been due longest.
+    ///
+    /// The writes are bounded like the reads. Otherwise a large confirmation keeps the worker from its peers, which then
+    /// idle until their confirmations arrive together, and each node's burst causes the next.
     pub fn write_responses(&mut self, now: MonotonicTime) {
         for worker_index in 0..self.router.responses.len() {
             let mut batch = std::mem::take(&mut self.router.responses[worker_index]);
@@ -250,7 +253,10 @@ impl ClientConnections {
             }
             self.router.responses[worker_index] = batch;
         }
-        while self.find_deadline().is_some_and(|deadline| deadline <= now) {
+        for _ in 0..*READS_PER_ROUND.start() + self.write_deadlines.len() / SOCKET_WAIT_ROUND_COUNT {
+            if self.find_deadline().is_none_or(|deadline| deadline > now) {
+                break;
+            }
             let Reverse((_, token)) = self.write_deadlines.pop().expect("the heap has a deadline");
             let client = self.sockets.entries.get_mut(&token).expect("a current deadline has a socket");
             client.state.write_at = None;

@@ -1,7 +1,7 @@
 //! All network I/O of one worker, without a task, a channel or a timer per connection.
 //!
 //! A round is one wait, one read of each ready socket, the worker's evaluation, and one write to each socket that
-//! is due. The busier the worker is, the longer its rounds are and the more each of these carries.
+//! is due. Of a backlog of client sockets it serves only a part, so that peers are read about once per millisecond.
 
 use std::io;
 use std::sync::Arc;

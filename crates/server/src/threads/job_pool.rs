@@ -38,6 +38,8 @@ impl JobPool {
                     let (worker_index, jobs) = queue.take_item();
                     if is_foreground {
                         jobs.iter().for_each(|job| job.get_block_reads().prefetch_pending_reads());
+                    } else {
+                        zonemeta_engine::start_slice(&host.process.scheduler);
                     }
                     let run_job = |job: Job| match is_foreground {
                         true => monitor.time_read(&host.process.scheduler, || job.run(&*engine)),

@@ -5,8 +5,8 @@
 
 use super::estimator::{DECAY_FACTOR, DiskState};
 
-/// The budget at a start and after a long time without demand. Slow cache misses and a busy processor lower it only
-/// to this, because both last longer while merges and repair are unfinished.
+/// The budget at a start and after a long time without demand. Slow cache misses lower it only
+/// to this, because they last longer while merges and repair are unfinished.
 pub(super) const INITIAL_BYTES_PER_SECOND: f64 = (12 << 20) as f64;
 /// Background work finishes at this rate even if every sync suffers from it.
 pub(super) const MIN_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
@@ -44,7 +44,6 @@ pub(super) struct Demand {
     pub size_bytes: u64,
     /// Whether background work waited for the budget.
     pub is_limited: bool,
-    pub is_processor_busy: bool,
     pub urgency: Urgency,
 }
 
@@ -96,7 +95,6 @@ impl Budget {
     pub fn record_interval(&mut self, duration_s: f64, demand: Demand, state: DiskState) {
         self.throughput.push_sample(demand.size_bytes as f64 / duration_s);
         let has_just_decreased = std::mem::take(&mut self.has_just_decreased);
-        let delays_requests = demand.is_processor_busy || state == DiskState::ReadsDelayed;
         match state {
             _ if self.throughput.find_peak() == 0.0 => self.decay_budget(),
             DiskState::Saturated { is_first, is_at_limit } => {
@@ -112,7 +110,7 @@ impl Budget {
                     self.bytes_per_second.max(std::mem::take(&mut self.first_stall_bytes_per_second));
                 self.stall_bytes_per_second = 0.0;
             }
-            _ if delays_requests && self.bytes_per_second > INITIAL_BYTES_PER_SECOND => {
+            DiskState::ReadsDelayed if self.bytes_per_second > INITIAL_BYTES_PER_SECOND => {
                 // The interval after a decrease still has the queue that caused it.
                 if !has_just_decreased {
                     self.decrease_budget(INITIAL_BYTES_PER_SECOND, true);

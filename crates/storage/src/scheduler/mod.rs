@@ -8,6 +8,7 @@ mod budget;
 mod estimator;
 mod flush_backlog;
 mod flush_ramp;
+mod processor;
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use self::budget::{Budget, Demand, INITIAL_BYTES_PER_SECOND};
 pub use self::estimator::DiskEstimator;
 use self::flush_backlog::FlushBacklog;
 use self::flush_ramp::FlushRamp;
+pub use self::processor::{ProcessorScheduler, WorkClass};
 
 /// Admission control paces mutations beyond this write pressure. Repair has slowed to its minimum below it.
 pub const PACING_PRESSURE: f64 = 0.5;
@@ -59,8 +61,6 @@ pub struct RepairUsage {
     pub read_bytes: u64,
     /// Whether a chunk waited for its share of the read budget.
     pub is_read_limited: bool,
-    /// Whether the worker has no processor time to spare for reading snapshots.
-    pub is_processor_busy: bool,
 }
 
 /// The disk traffic that one worker's repair may cause.
@@ -90,6 +90,7 @@ impl RateLimiter {
 /// `now` must not decrease between calls.
 #[derive(Default)]
 pub struct IoScheduler {
+    pub processor: ProcessorScheduler,
     estimator: DiskEstimator,
     budget: Budget,
     demand: Demand,
@@ -206,7 +207,6 @@ impl IoScheduler {
             self.receive_active_until = now + CONTROL_INTERVAL;
         }
         self.demand.is_limited |= usage.is_limited;
-        self.read_demand.is_processor_busy |= usage.is_processor_busy;
         self.read_demand.is_limited |= usage.is_read_limited;
         self.read_demand.size_bytes += usage.read_bytes;
         if usage.size_bytes > 0 {
