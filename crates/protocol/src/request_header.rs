@@ -120,6 +120,22 @@ mod tests {
     }
 
     #[test]
+    fn separate_a_quota_check_from_the_flow_of_its_bucket() {
+        use crate::BucketCommand::{GetQuotaUsage, GetUsage, StartQuotaCheck, StoreQuotaVerdict};
+        let (position, layout) =
+            (Position::new(0, BucketId(7), &[]), crate::BucketLayout::new(BucketId(7), 1));
+        let commands = [
+            GetUsage { min_count_era: 0 },
+            GetQuotaUsage { min_count_era: 0 },
+            StartQuotaCheck,
+            StoreQuotaVerdict(Box::default()),
+        ];
+        let requests = commands
+            .map(|command| crate::BucketRequest { position: position.clone(), layout, command }.into());
+        assert_eq!(requests.map(|request| Flow::new(ShardId(1), &request).bucket_id.0), [7, 0, 0, 0]);
+    }
+
+    #[test]
     fn ignore_requests_without_a_position() {
         let bodies = [
             RequestBody::GetCachedBucket { name: "\0".repeat(100) },

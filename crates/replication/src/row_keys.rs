@@ -7,7 +7,6 @@
 //! | [`SHARD_FAMILY`] of an object shard | 1 | Garbage holds |
 //! | | 2 | Recovery epochs |
 //! | | 3 | Cluster settings |
-//! | | 4 | Usage counters |
 //! | | 6 | The log of changes, by stamp |
 //! | [`SHARD_FAMILY`] of the controller | 32 to 35 | Bucket settings |
 //! | | 36 to 39 | Garbage holds and cluster settings |

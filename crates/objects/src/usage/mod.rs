@@ -76,6 +76,8 @@ pub(crate) struct UsageTable {
     stripes: BTreeMap<StripeId, UsageCounters>,
     /// The stripes whose rows the open proposal must write. May have duplicates.
     changed_stripes: Vec<StripeId>,
+    /// Reused for each row.
+    value_buffer: Vec<u8>,
     /// `None` until the shard's first count starts.
     count: Option<RowCount>,
 }
@@ -186,7 +188,7 @@ impl ObjectMachine {
     /// Call before the open proposal is sealed.
     #[inline]
     pub(crate) fn write_counter_rows(&mut self) {
-        let UsageTable { stripes, changed_stripes, .. } = &mut self.buckets.usage;
+        let UsageTable { stripes, changed_stripes, value_buffer, .. } = &mut self.buckets.usage;
         changed_stripes.sort_unstable();
         changed_stripes.dedup();
         for stripe_id in changed_stripes.drain(..) {
@@ -197,9 +199,11 @@ impl ObjectMachine {
                 batch.delete_row(&key);
                 continue;
             };
-            let mut value = Vec::with_capacity(32);
-            counters[..=last_index].iter().for_each(|counter| codec::encode_stored_into(counter, &mut value));
-            batch.put_row(&key, &value);
+            value_buffer.clear();
+            counters[..=last_index]
+                .iter()
+                .for_each(|counter| codec::encode_stored_into(counter, value_buffer));
+            batch.put_row(&key, value_buffer);
         }
     }
 
