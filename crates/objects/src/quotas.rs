@@ -270,7 +270,7 @@ impl ObjectMachine {
             self.list_stripe_ids(layout).into_iter().filter_map(|id| self.buckets.quotas.shares.get(&id));
         Some(ShardQuota {
             generation: self.buckets.find_descriptor(bucket_id)?.settings.generation,
-            quota,
+            quota: Tagged(quota),
             last_check_id: shares.map(|share| share.check_id).max().unwrap_or_default(),
             needs_check: self.needs_quota_check(quota, layout),
         })

@@ -137,7 +137,7 @@ fn run_check(shard: &mut Shard) {
         (usage.quota.unwrap(), usage.counters.unwrap().get_quota_amounts());
     let verdict = QuotaVerdict {
         check_id: (last_check_id.0 + 1, 0),
-        quota,
+        quota: quota.0,
         total_amounts: amounts,
         shard_count: 1,
         shard_amounts: amounts,

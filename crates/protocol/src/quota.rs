@@ -11,6 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Tagged;
 use crate::{PositionRange, Quota};
 
 impl Quota {
@@ -29,7 +30,7 @@ pub type QuotaCheckId = (u64, u64);
 pub struct ShardQuota {
     /// Of the settings with `quota`.
     pub generation: u64,
-    pub quota: Quota,
+    pub quota: Tagged<Quota>,
     pub last_check_id: QuotaCheckId,
     pub needs_check: bool,
 }

@@ -65,7 +65,7 @@ impl QuotaCheckTask {
 fn start_verdict_calls(context: &mut Context, layout: BucketLayout, reads: &CounterReads) -> Option<Phase> {
     let total_amounts = reads.sum_counters()?.get_quota_amounts();
     let iter_quotas = || reads.shards.iter().filter_map(|shard| shard.quota.as_ref());
-    let quota = iter_quotas().max_by_key(|quota| quota.generation)?.quota;
+    let quota = iter_quotas().max_by_key(|quota| quota.generation)?.quota.0;
     let last_number = iter_quotas().map(|quota| quota.last_check_id.0).max()?;
     let check_id = (last_number + 1, context.router.core_context.random.random());
     let (mut unanswered_count, mut last_calls) = (0, Vec::new());
