@@ -22,6 +22,8 @@ const WARM_UP_BATCH_COUNT: u64 = 400;
 const NODE_COUNT: usize = 6;
 const OUTCOME_RETENTION: Nanos = 10 * SECOND;
 const OUTAGE_RETENTION_COUNT: usize = 20;
+/// For the writes of the outage at the lowest repair rate, 256 KiB/s.
+const CATCH_UP_TIME: Nanos = 60 * SECOND;
 const OBJECT_COUNT: u64 = 1000;
 const BATCH_SIZE: u64 = 5;
 const BATCHES_PER_RETENTION: u64 = 20;
@@ -99,6 +101,8 @@ impl World {
             return Err(format!("the survivors' used bytes do not level off: {totals:?}"));
         }
         self.machines.iter_mut().for_each(|machine| machine.conditions.powered_off_until = 0);
+        let returned_at = self.get_time();
+        self.run_until(returned_at + CATCH_UP_TIME, |world| world.invariants.healthy_at > returned_at)?;
         self.wait_for_recovery()?;
         self.run_final_operations()
     }
