@@ -2,7 +2,7 @@
 
 ## Space
 
-Survivors kept every tombstone until their disks refused puts, and extra copies were dropped and started again. **This is not solved yet.**
+Survivors kept every tombstone until their disks refused puts, and extra copies were dropped and started again.
 
 The engine now limits the retained tombstones to an eighth of its size, or a hundredth while space is low. That alone bounded little, because merges missed the garbage.
 In a test that replaces the rows of a 0.41 MB engine eleven times:
@@ -22,7 +22,26 @@ In a test that replaces the rows of a 0.41 MB engine eleven times:
 | With both estimates corrected | 403,781 |
 | With unused tables merged first when they are the larger waste | 976,376. The collector was starved, so this run proves nothing |
 
-Extra copies cycled in every run. In the simulator, the live rows of family 3 grow linearly for at least 14 retentions, at a constant object count. That is the next thing to examine.
+Extra copies cycled in every run, and two guesses about the cause were wrong.
+
+**Outcome rows seemed to leak.** In the simulator, their family grew linearly for 14 retentions at a constant object count. Those rows were import tombstones, of which a stripe keeps its first 256 KiB
+with or without an outage. With 64 stripes, the test never got beyond that. It now passes the limit before the outage.
+
+**The disks were too small to show anything else.** On 400 MiB, puts stop at 137 MiB of free space, and the engine reclaims all waste above 1% from 205 MiB on. A half-full disk of that size merges
+continuously before any outage. The workload now adds large records that never change, for about 1 GiB per node.
+
+| Admission of an extra copy, on disks of 2 GiB | Writes/s per node | Extra copies | Largest use | `insufficient_storage` | `retry_later` |
+|---|---|---|---|---|---|
+| The growth by a sixth may use the whole write reserve | 2,500 | 99, 45, 68, 48 | 1.47 times the initial | 0 | 4.9% |
+| After a growth by an eighth, the disk is low neither for the planner nor for the engine | 625 | 60 throughout | 1.38 times | 0 | 3.8% |
+
+One run each, on a machine with a load average of 60 to 110. The rates differ, so the rows do not isolate the rule: 2,500 writes/s overloaded the four cores of the second run even before the outage.
+The first rule cycled by construction, because a copy is dropped at half of that reserve. It also left the engine below its target of free space, and latency rose as it got there.
+
+In the second run, use rose until 450 s, fell at a round of merges, and ended 2 to 9% above that peak. Twenty retentions at this rate are too short to show a flat line. The simulator's totals are flat:
+10.8 MB after the first retention, at most 11.1 MB, and 11.0 MB after the twentieth.
+
+Removing the release of the history on a full disk, as a second mechanism, failed two scenarios, so it stays.
 The effect of the merge changes on write amplification is not measured.
 
 ## Standbys around a split
