@@ -124,7 +124,7 @@ impl TieredEngine {
         self.store.recheck_damage()
     }
 
-    /// Reads the newest tables into the page cache.
+    /// Reads the newest runs into the page cache.
     pub fn warm_page_cache(&self, pace: &mut Pace<'_>) -> StorageResult<()> {
         self.store.warm_page_cache(pace)
     }

@@ -264,11 +264,14 @@ impl Store {
         let retired_bytes: usize =
             self.retired_buffers.lock().iter().map(|buffer| buffer.get_size_bytes()).sum();
         self.caches.reserve_memory(metadata_bytes + retired_bytes);
-        // A direct read takes half the CPU time, which outweighs the page cache's hits from this size on.
-        let layout = self.get_layout();
-        let is_direct = layout.get_size_bytes() / 2 > self.options.memory_bytes;
-        layout.list_tables().values().for_each(|run| run.table.get_reader().set_direct_reads(is_direct));
+        let (tables, is_direct) = (self.tables.lock().clone(), self.is_beyond_memory());
+        tables.iter().for_each(|table| table.get_reader().set_direct_reads(is_direct));
         Ok(())
+    }
+
+    /// A direct read takes half the CPU time, which outweighs the page cache's hits from this size on.
+    pub fn is_beyond_memory(&self) -> bool {
+        self.get_layout().get_size_bytes() / 2 > self.options.memory_bytes
     }
 
     /// Returns whether there was one.

@@ -62,6 +62,7 @@ impl Merge {
             return Ok(());
         }
         let mut writer = TableWriter::new(store);
+        writer.is_cached = is_output_recent(store, &parts);
         let (mut replaced_ranges, mut shared_blocks) = (Vec::new(), Vec::new());
         let mut empty_ranges = EmptyRanges::default();
         for part in &parts {
@@ -90,6 +91,15 @@ impl Merge {
         });
         Ok(())
     }
+}
+
+/// Whether the same share of every partition would fit into memory. An older output would evict rows that are read more often.
+fn is_output_recent(store: &Store, parts: &[MergePart]) -> bool {
+    let input_bytes: u64 = parts.iter().map(|part| sum_run_bytes(&part.inputs)).sum();
+    let older_bytes: u64 = parts.iter().map(|part| sum_run_bytes(&part.older_runs)).sum();
+    let share = input_bytes as f64 / (input_bytes + older_bytes).max(1) as f64;
+    !store.is_beyond_memory()
+        || share * store.get_layout().get_size_bytes() as f64 <= store.options.memory_bytes as f64
 }
 
 /// A large block that starts in an earlier partition, whose run therefore includes its whole size.

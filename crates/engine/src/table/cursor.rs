@@ -165,14 +165,26 @@ impl<'a> TableCursor<'a> {
             match self.access {
                 Access::Scan { block_reads: None, .. } => {}
                 Access::Scan { block_reads: Some(reads), .. } => {
-                    let is_read = self.table.try_read_bytes(reads, extent.start, buffer);
-                    return if is_read { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) };
+                    if self.table.try_read_bytes(reads, extent.start, buffer) {
+                        return Ok(());
+                    }
+                    reads.add_read(self.table.clone(), self.extend_to_next_block(extent));
+                    return Err(io::ErrorKind::WouldBlock.into());
                 }
                 _ if self.table.reader.try_read_at(extent.start as u64, buffer) => return Ok(()),
                 Access::Merge { missed_bytes } => missed_bytes.set(missed_bytes.get() + buffer.len()),
             }
             self.table.reader.read_at(extent.start as u64, buffer)
         })
+    }
+
+    /// A scan usually enters the next block if its bounds do, which would cost another read and a repetition.
+    fn extend_to_next_block(&self, extent: Range<usize>) -> Range<usize> {
+        let next_index = self.block_index + 1;
+        let has_next =
+            next_index < self.end_block_index.unwrap_or_else(|| self.table.count_blocks_before(self.end));
+        let end = has_next.then(|| self.table.get_extent(next_index).end);
+        extent.start..end.filter(|end| end - extent.start <= MAX_EXTENT_BYTES).unwrap_or(0).max(extent.end)
     }
 
     #[inline]

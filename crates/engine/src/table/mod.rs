@@ -261,14 +261,9 @@ impl Table {
         (bounds.start < &key[..] && bounds.ends_after(&key)).then_some(key)
     }
 
-    /// Fills `buffer` without waiting for the disk, or else adds its extent to `block_reads` and returns false.
-    fn try_read_bytes(self: &Arc<Self>, block_reads: &BlockReads, offset: usize, buffer: &mut [u8]) -> bool {
-        let is_read =
-            block_reads.copy_bytes(&**self, offset, buffer) || self.reader.try_read_at(offset as u64, buffer);
-        if !is_read {
-            block_reads.add_read(self.clone(), offset..offset + buffer.len());
-        }
-        is_read
+    /// Fills `buffer` if that needs no wait for the disk, and returns whether it did.
+    fn try_read_bytes(&self, block_reads: &BlockReads, offset: usize, buffer: &mut [u8]) -> bool {
+        block_reads.copy_bytes(self, offset, buffer) || self.reader.try_read_at(offset as u64, buffer)
     }
 
     /// The caller has checked the filter. It may wait for the disk if `block_reads` is `None`.
@@ -308,7 +303,10 @@ impl Table {
             let stored = &mut buffer[..extent.len()];
             match block_reads {
                 Some(reads) if self.try_read_bytes(reads, extent.start, stored) => {}
-                Some(_) => return Ok(TableRead::WouldBlock),
+                Some(reads) => {
+                    reads.add_read(self.clone(), extent);
+                    return Ok(TableRead::WouldBlock);
+                }
                 None => (self.reader.read_at(extent.start as u64, stored))
                     .map_err(|error| self.classify_read_error(block_index, error))?,
             }

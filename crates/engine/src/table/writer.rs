@@ -22,6 +22,8 @@ pub struct TableWriter<S: Deref<Target = Store>> {
     id: u64,
     /// Created by the first write, so a table without rows has no file.
     file: Option<Box<dyn File>>,
+    /// Whether the table stays in the page cache.
+    pub is_cached: bool,
     written_bytes: u64,
     pending: Vec<u8>,
     block: BlockBuilder,
@@ -47,6 +49,7 @@ impl<S: Deref<Target = Store>> TableWriter<S> {
         TableWriter {
             id: store.allocate_table_id(),
             file: None,
+            is_cached: true,
             written_bytes: 0,
             pending: Vec::new(),
             block: BlockBuilder::new(store.options.block_bytes),
@@ -152,7 +155,10 @@ impl<S: Deref<Target = Store>> TableWriter<S> {
                     none.insert(self.store.fs.open_file(&get_table_path(&self.store.directory, self.id))?)
                 }
             };
-            file.write_through_cache(self.written_bytes, chunk)?;
+            match self.is_cached {
+                true => file.write_through_cache(self.written_bytes, chunk)?,
+                false => file.write_at(self.written_bytes, chunk)?,
+            }
             self.written_bytes += chunk.len() as u64;
         }
         self.pending.drain(..size_bytes);
