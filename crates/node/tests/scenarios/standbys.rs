@@ -643,3 +643,20 @@ fn continue_downtime_of_lossy_voter_under_new_leader() {
     wait_for_standbys(&mut cluster, standbys.into());
     assert_eq!(standby_count, 2, "the new leader restarts standby_delay");
 }
+
+#[test]
+fn ask_standbys_for_confirmation_only_if_the_other_voter_does_not_answer() {
+    let Outage { mut cluster, follower, .. } = start_with_standbys(|_| ());
+    cluster.put_value(SHARD, "key", 2);
+    for is_follower_silent in [false, true] {
+        cluster.network.hold_packets(move |header| {
+            is_follower_silent && header.from == follower && header.kind == Kind::LeaderConfirmed
+        });
+        let start = cluster.time;
+        assert_eq!(cluster.get_value(SHARD, "key"), Some(2));
+        assert!(cluster.time - start < 200 * MILLISECOND, "answered after {:?}", cluster.time - start);
+        let is_standby_round =
+            |header: &Header| header.is_message(SHARD, Kind::ConfirmLeader) && header.is_to_standby;
+        assert_eq!(cluster.list_packets(start, is_standby_round).len(), 2 * usize::from(is_follower_silent));
+    }
+}

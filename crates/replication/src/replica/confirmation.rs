@@ -8,6 +8,7 @@
 //! This replaces the ReadIndex of raft-rs, whose responses wait for the follower's log sync.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use zonemeta_liveness::DATA_TIMEOUT;
 use zonemeta_protocol::MonotonicTime;
@@ -85,11 +86,16 @@ impl Replica {
         self.is_quorum_responsive(context)
     }
 
-    /// Whether a new round or proposal is likely to succeed.
-    pub fn is_quorum_responsive(&self, context: &ReplicaContext) -> bool {
+    /// Returns the age of the oldest unconfirmed round, or zero.
+    fn measure_round_age(&self, context: &ReplicaContext) -> Duration {
         let started_at =
             self.leadership.as_ref().and_then(|leadership| leadership.rounds.start_times.front());
-        let age = started_at.map(|&started_at| context.now.monotonic - started_at).unwrap_or_default();
+        started_at.map(|&started_at| context.now.monotonic - started_at).unwrap_or_default()
+    }
+
+    /// Whether a new round or proposal is likely to succeed.
+    pub fn is_quorum_responsive(&self, context: &ReplicaContext) -> bool {
+        let age = self.measure_round_age(context);
         self.has_live_quorum(context)
             && age.checked_sub(DATA_TIMEOUT).is_none_or(|excess| excess < self.estimate_round_trip(context))
     }
@@ -114,12 +120,17 @@ impl Replica {
         true
     }
 
+    /// Standbys are asked only if the voters may not suffice. They get no other frequent message, so each round would cost
+    /// two frames per node with a standby.
     fn send_latest_round(&mut self, context: &mut ReplicaContext) {
+        let needs_standbys = self.header.membership.are_standbys_voting()
+            && (self.is_using_standbys(context)
+                || self.measure_round_age(context) >= self.compute_retransmission_timeout(context));
         let Some(leadership) = &mut self.leadership else { return };
         leadership.rounds.sent_at = context.now.monotonic;
         let (term, round_number) = (self.raft.get_term(), leadership.rounds.get_started_number());
         for voter in self.header.membership.iter_quorum_members() {
-            if Self::is_member_reachable(context, voter) {
+            if (needs_standbys || !voter.id.is_standby()) && Self::is_member_reachable(context, voter) {
                 self.send_body(context, voter.id, Body::ConfirmLeader { term, round_number });
             }
         }
