@@ -25,6 +25,8 @@ const OUTAGE_RETENTION_COUNT: usize = 20;
 /// For the writes of the outage at the lowest repair rate, 256 KiB/s.
 const CATCH_UP_TIME: Nanos = 60 * SECOND;
 const OBJECT_COUNT: u64 = 1000;
+/// About twice the data of a node, which sizes its checkpoints and reserves by it.
+const DISK_BYTES: u64 = 6 << 20;
 const BATCH_SIZE: u64 = 5;
 const BATCHES_PER_RETENTION: u64 = 20;
 /// Long keys make large tombstones.
@@ -49,7 +51,7 @@ impl World {
             node_count: NODE_COUNT,
             initial_node_count: NODE_COUNT,
             shards_per_node: 4,
-            small_disk_bytes: Some(12 << 20),
+            small_disk_bytes: Some(DISK_BYTES),
             outcome_retention: Duration::from_nanos(OUTCOME_RETENTION),
             network_latency: MILLISECOND,
             sync_latency: MILLISECOND,
