@@ -251,16 +251,14 @@ impl ClientCore {
         }
         progress.end_wait(&mut self.router);
         progress.cancel_calls(&mut self.router);
-        if let Some(read) = shared_read {
-            self.finish_shared_read(read, key, &result);
-        }
+        let (served_keys, next_key) = shared_read
+            .map(|read| self.shared_reads.remove_operation(read, key, result.is_ok()))
+            .unwrap_or_default();
+        let served = Vec::from_iter(served_keys.into_iter().map(|served_key| (served_key, result.clone())));
+        // The driver mirrors `operations`, so the effects must have the order of the removals.
         let (operation, attempts) = (OperationId(key.data().as_ffi()), progress.attempts);
         self.router.core_context.effects.push_back(Effect::Finished { operation, result, attempts });
-    }
-
-    fn finish_shared_read(&mut self, read: SharedRead, key: OperationKey, result: &Result<Output, Error>) {
-        let (served_keys, next_key) = self.shared_reads.remove_operation(read, key, result.is_ok());
-        served_keys.into_iter().for_each(|served_key| self.finish_operation(served_key, result.clone()));
+        served.into_iter().for_each(|(served_key, result)| self.finish_operation(served_key, result));
         next_key.into_iter().for_each(|next_key| self.deliver_event(next_key, Event::Start));
     }
 

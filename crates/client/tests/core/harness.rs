@@ -49,6 +49,7 @@ pub struct Harness {
     pub congested_node: Option<NodeId>,
     pub requests: VecDeque<Sent>,
     pub results: VecDeque<(Result<Output, Error>, AttemptCounts)>,
+    pub last_finished_id: Option<zonemeta_client::OperationId>,
     /// The open connections and their nodes.
     pub connections: BTreeMap<ConnectionId, u16>,
 }
@@ -66,6 +67,7 @@ impl Harness {
             congested_node: None,
             requests: VecDeque::new(),
             results: VecDeque::new(),
+            last_finished_id: None,
             connections: BTreeMap::new(),
         }
     }
@@ -240,7 +242,10 @@ impl Harness {
                     self.resolved_proxies.rotate_left(1);
                     self.core.handle_disconnect(self.get_now(), connection, Disconnect::Lost);
                 }
-                Effect::Finished { result, attempts, .. } => self.results.push_back((result, attempts)),
+                Effect::Finished { operation, result, attempts } => {
+                    self.last_finished_id = Some(operation);
+                    self.results.push_back((result, attempts))
+                }
                 Effect::Send { connection, mut request } => {
                     let is_relayed = matches!(request.body, RequestBody::Relay(..));
                     if let RequestBody::Relay(shard_id, shard_request) = request.body {

@@ -68,3 +68,14 @@ fn serve_concurrent_status_reads_with_one_that_began_after_them() {
     }
     harness.assert_idle();
 }
+
+/// The driver derives the next ID from that order, and asserts that the core agrees.
+#[test]
+fn report_shared_reads_in_the_order_in_which_their_ids_are_released() {
+    let mut harness = Harness::new();
+    (0..4).for_each(|_| harness.submit(PlacementRequest::GetStatus { change: None }.into()));
+    (0..2).for_each(|_| drop(harness.answer_next(1, Ok(Reply::Done))));
+    assert_eq!(harness.results.len(), 4);
+    let next_id = harness.core.submit(harness.get_now(), build_get(), Default::default());
+    assert_eq!(next_id.0 as u32, harness.last_finished_id.unwrap().0 as u32);
+}
