@@ -1,6 +1,8 @@
 //! Restores in the source cluster.
 
 use super::*;
+use crate::http::merge_fields;
+use crate::process::send_signal;
 
 const KEY_COUNT: u64 = 300;
 
@@ -123,4 +125,50 @@ fn undo_the_deletion_and_the_recreation_of_buckets_that_are_newer_than_the_scan(
     assert_eq!(contents.len(), 2 * keys.len());
     assert!(contents.values().all(|entry| entry["locations"] == build_locations(1)), "{contents:?}");
     assert_eq!(run_line(&cluster, &restore).expect_json()["restored_count"], 0);
+}
+
+#[test]
+fn replace_no_write_that_arrives_during_a_restore() {
+    let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, keys) =
+        (cluster.connect_http(0), Vec::from_iter((0..20_000).map(|number| format!("{number:05}"))));
+    let write_keys = |operation, fields: Value| {
+        for keys in keys.chunks(1000) {
+            let requests =
+                keys.iter().map(|key| merge_fields(json!({"bucket": "photos", "key": key}), fields.clone()));
+            let request = json!({"requests": Vec::from_iter(requests)});
+            wait_until(|| {
+                let results =
+                    client.call_operation(operation, request.clone()).check_success()?["results"].take();
+                get_array(&results)
+                    .iter()
+                    .find(|result| result.get("error").is_some())
+                    .map_or(Ok(()), |result| Err(result.to_string()))
+            });
+        }
+    };
+    run_line(&cluster, "bucket create photos --stripe-count 1").expect_success();
+    write_keys("batch_put_objects", json!({"size": 1, "checksum": "00", "locations": build_locations(1)}));
+    run_line(&cluster, &format!("backup {}", directory.path().display())).expect_success();
+    write_keys("batch_delete_objects", json!({}));
+
+    // The partition's changes are read before its first put.
+    let mut command = cluster.build_client_command(PROGRAM);
+    let restore =
+        command.args(["restore", "--json"]).arg(directory.path()).stdout(Stdio::piped()).spawn().unwrap();
+    wait_until(|| client.get_object("photos", &keys[0]).check_success());
+    send_signal(restore.id(), rustix::process::Signal::STOP);
+    let put_key = |key: &&String| {
+        client.put_object("photos", key, json!({"if_absent": true, "locations": build_locations(2)})).status
+            == 200
+    };
+    let written_keys = Vec::from_iter(keys.iter().rev().take(10).filter(put_key));
+    send_signal(restore.id(), rustix::process::Signal::CONT);
+    let summary: Value = serde_json::from_slice(&restore.wait_with_output().unwrap().stdout).unwrap();
+    eprintln!("{summary}");
+    assert_eq!(
+        [&summary["conflict_count"], &summary["restored_count"]],
+        [written_keys.len(), keys.len() - written_keys.len()]
+    );
+    assert!(written_keys.iter().all(|key| get_volume(&client, "photos", key) == Some(2)));
 }

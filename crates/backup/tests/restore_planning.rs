@@ -1,0 +1,132 @@
+//! The restorable times of a backup, its buckets at one time, and the undoing of one key.
+
+use zonemeta_backup::*;
+use zonemeta_protocol::*;
+
+/// Each of `shares` is the time of its scan, if that is complete, and its resolved time.
+fn build_generation(number: u64, previous_end: Option<u64>, shares: &[(Option<u64>, u64)]) -> Generation {
+    let plan = Plan {
+        hold_id: number,
+        previous_end: previous_end.map(Timestamp),
+        shares: vec![vec![String::new()]; shares.len()],
+        ..Plan::default()
+    };
+    let mut generation = Generation::new(number, plan);
+    for (manifest, &(scan_time, resolved_time)) in generation.manifests.iter_mut().zip(shares) {
+        (manifest.scans[0].is_complete, manifest.scans[0].time) =
+            (scan_time.is_some(), Timestamp(scan_time.unwrap_or(0)));
+        manifest.feeds[0].resolved_time = Some(Timestamp(resolved_time));
+    }
+    generation
+}
+
+/// Returns the numbers of the generations that restore `as_of`.
+fn select_generations(backup: &Backup, as_of: u64, present: Option<u64>) -> Option<Vec<u64>> {
+    let interval = backup.select_interval(Some(Timestamp(as_of)), present.map(Timestamp)).ok()?;
+    Some(interval.generations.iter().map(|generation| generation.number).collect())
+}
+
+#[test]
+fn restore_from_the_latest_complete_scan_and_never_across_a_gap() {
+    let generations = vec![
+        build_generation(1, None, &[(Some(10), 32), (Some(15), 30)]),
+        build_generation(2, Some(30), &[(Some(40), 50), (Some(35), 55)]),
+        build_generation(3, None, &[(Some(70), 80)]),
+        build_generation(4, Some(80), &[(Some(85), 95), (None, 90)]),
+    ];
+    let mut backup = Backup { generations };
+    for (as_of, expected) in [
+        (14, &[][..]),
+        (15, &[1, 2]),
+        (39, &[1, 2]),
+        (40, &[2]),
+        (50, &[2]),
+        (51, &[]),
+        (69, &[]),
+        (90, &[3, 4]),
+        (91, &[]),
+    ] {
+        assert_eq!(
+            select_generations(&backup, as_of, None).unwrap_or_default(),
+            expected,
+            "as_of is {as_of}"
+        );
+    }
+    assert_eq!(
+        [60, 100, 101].map(|as_of| select_generations(&backup, as_of, Some(100))),
+        [None, Some(vec![3, 4]), None]
+    );
+
+    // A second writer has replaced a manifest with an older one.
+    backup.generations[0].manifests[1].feeds[0].resolved_time = Some(Timestamp(25));
+    assert_eq!([25, 26].map(|as_of| select_generations(&backup, as_of, None)), [Some(vec![1]), None]);
+    backup.generations.drain(..3);
+    assert!(backup.select_interval(None, None).unwrap_err().message.contains("00000004/manifest-1.json"));
+}
+
+#[test]
+fn keep_a_bucket_and_take_its_later_settings_while_the_time_of_a_change_is_unknown() {
+    let info = BucketInfo::new(BucketLayout::new(BucketId(1), 1), Timestamp(10), 7);
+    let mut entry = CatalogEntry { name: "photos".into(), current: Some(info), ..CatalogEntry::default() };
+    let mut records = BucketRecord::from_entry(&entry, Timestamp(0), Timestamp(20));
+    entry.updates.pending = Some(BucketSettings { versioning: true, ..BucketSettings::default() });
+    records.extend(BucketRecord::from_entry(&entry, Timestamp(20), Timestamp(30)));
+    entry.deleted.extend(entry.current.take());
+    records.extend(BucketRecord::from_entry(&entry, Timestamp(30), Timestamp(40)));
+    let records = BucketRecord::decode_block("changes", &BucketRecord::encode_block(&records)).unwrap();
+    let find_versioning = |as_of| {
+        let bucket = resolve_buckets(&records, Timestamp(as_of)).remove(&BucketId(1))?;
+        bucket.is_restored.then_some(bucket.settings.versioning)
+    };
+    assert_eq!(
+        [9, 10, 20, 21, 39, 40].map(find_versioning),
+        [None, Some(false), Some(false), Some(true), Some(true), None]
+    );
+}
+
+fn build_record(version: u64, revision: u64, size: u64, volume_id: u64) -> Record {
+    let content = ObjectContent {
+        size,
+        locations: vec![Location { volume_id, ..Location::default() }],
+        ..ObjectContent::default()
+    };
+    Record { version, revision, content, ..Record::default() }
+}
+
+fn build_change(
+    time_ms: u64,
+    change_type: ChangeType,
+    removed_version: Option<u64>,
+    record: Record,
+) -> StoredChange {
+    let (committed_at, record) = (Timestamp(time_ms), record.pack_bytes().into());
+    StoredChange {
+        bucket_id: BucketId(1),
+        key: "key".into(),
+        committed_at,
+        change_type,
+        removed_version,
+        record,
+    }
+}
+
+#[test]
+fn follow_bytes_that_an_overwrite_has_kept_and_select_a_key_regardless_of_relocations() {
+    let later = [
+        build_change(10, ChangeType::Put, Some(1), build_record(2, 2, 0, 100)),
+        build_change(20, ChangeType::Relocate, None, build_record(2, 3, 0, 200)),
+    ];
+    let plan_undo = |changed_after, changed_before| {
+        let options = UndoOptions {
+            changed_after: Some(Timestamp(changed_after)),
+            changed_before: Some(Timestamp(changed_before)),
+            deletes_newer: false,
+        };
+        KeyHistory::replay_changes(&[build_record(1, 1, 5, 100).pack_bytes()], &[], &later)
+            .unwrap()
+            .plan_undo(&options)
+    };
+    let condition = Condition::IfRevision { revision: 3, version: Some(2) };
+    assert_eq!(plan_undo(9, 11), Undo::Put(condition, build_record(1, 1, 5, 200).content));
+    assert_eq!([plan_undo(10, 30), plan_undo(0, 10)], [Undo::Unselected, Undo::Unselected]);
+}
