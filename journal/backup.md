@@ -50,6 +50,28 @@ The end-to-end tests passed in their first run. The simulator failed 6 of its fi
 
 Reading the feed and the scans found no wrong answer. One spurious `cursor_expired` was possible: a first page skipped a gap whose stamp was not applied yet, and returned a cursor below it.
 
+## Speed
+
+[docs/backup.md](../docs/backup.md#speed) has the method. The machine was too busy for rates, so the comparison is of CPU time, in three alternating runs.
+
+| Restore into an empty cluster | Nodes, µs per record | Client | Records/s per node |
+|---|--:|--:|--:|
+| Ordinary imports | 36.6, 36.0, 42.9 | 24.4, 22.6, 24.9 | 10,150, 9,150, 6,400 |
+| With both changes below | 18.6, 19.5, 19.3 | 13.1, 14.1, 15.2 | 14,200, 13,700, 14,150 |
+
+- Nodes: every import waited for the earlier proposals and then for the read pool, to read history and tombstones. With `restore_deleted` and no versioning it needs neither, and now takes the path of a put.
+- Client: a profile showed allocation and copying of large futures, with a stream inside each key's future. The rare paths are now boxed.
+
+The two changes affect different processes, but were not run separately, and the second build also had 30 minutes of unrelated commits. Restores in the source did not gain: 25 to 39 µs before, and 31 to 38 after.
+
+At 19 µs a node's core would restore 52,000 records/s, which leaves no margin over the target and was not observed: one client on a shared core limited every run.
+Versioned buckets still take the slower path. One request for many records, or sorted tables through snapshot staging, are the next steps, and were not built.
+
+One run of `production-backup.toml` on the same busy cores (3 nodes, TLS, 1,500 operations/s and 100,000 objects per node, 100 s) had a p99 feed lag of about 220 ms in most seconds, of which 200 are the consumer's
+own interval, and at most 591 ms, at the zone's loss. The backup completed and passed its dry run. The run missed the latency target, and no run without the backup tells whether the machine caused that. The feed's cost in capacity is not measured.
+
 ## Not done
+
+The promise check runs no backup.
 
 Export still lists each bucket in key order. Cluster version 6 has no scan and must be exportable, and `--resume` relies on that order, so the scan would be a second path. Both share the holds, the floors and the checks.

@@ -39,4 +39,4 @@ The first 150 seeds had 14 failures, from three causes.
 
 ## Not measured
 
-The cost in capacity, the bytes written per change, and the lag.
+The cost in capacity, and the bytes written per change. [backup.md](backup.md#speed) has one run with the lag.
