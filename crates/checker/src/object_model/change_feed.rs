@@ -103,6 +103,11 @@ fn match_writes(changes: &[&Change], steps: &[Step<'_>], has_unresolved_write: b
             None if has_unresolved_write => {}
             None => return Err(format!("{change:?} is repeated, out of order or was never committed")),
         }
+        // A repeated completion must not take the change of a later import of its version.
+        unmatched.retain(|step| {
+            !(matches!(step.observation, Observation::Write { mutation: Mutation::CompleteUpload(_), .. })
+                && is_caused_by(change, step))
+        });
     }
     let lacks_change = |step: &&&Step<'_>| match &step.observation {
         Observation::Write { mutation, result: WriteResult::Committed { .. }, .. } => match mutation {
