@@ -39,7 +39,8 @@ One run each, on a machine with a load average of 60 to 110. The rates differ, s
 The first rule cycled by construction, because a copy is dropped at half of that reserve. It also left the engine below its target of free space, and latency rose as it got there.
 
 In the second run, use rose until 450 s, fell at a round of merges, and ended 2 to 9% above that peak. Twenty retentions at this rate are too short to show a flat line. The simulator's totals are flat:
-10.8 MB after the first retention, at most 11.1 MB, and 11.0 MB after the twentieth.
+10.8 MB after the first retention, at most 11.1 MB, and 11.0 MB after the twentieth, in seed 0 with reserves for disks of 12 MiB. Those were twice the real disks, so puts stopped at half of the
+space, and one of twelve seeds had one refused on a node without extra copies. With reserves for 6 MiB, seeds 0 to 7 pass.
 
 Removing the release of the history on a full disk, as a second mechanism, failed two scenarios, so it stays.
 The effect of the merge changes on write amplification is not measured.

@@ -164,7 +164,16 @@ def contains_fields(actual: Json, expected: Json) -> bool:
     return all(actual.get(name) == value for name, value in expected.items())
 
 
+def has_descending_numbers(order: tuple[Result, ...]) -> bool:
+    numbers = [number for each in order if (number := each.response.get("revision") or each.response.get("version"))]
+    return numbers != sorted(numbers)
+
+
 def list_next_states(state: KeyState, results: list[Result]) -> list[KeyState]:
-    """Returns the state after each order of the concurrent `results` that explains all of them."""
-    candidates = ((copy.deepcopy(state), order) for order in itertools.permutations(results))
+    """Returns the state after each order of the concurrent `results` that explains all of them.
+
+    The order of their versions and revisions comes first: orders with equal listings can differ in `relocated_blob_ids`.
+    """
+    orders = sorted(itertools.permutations(results), key=has_descending_numbers)
+    candidates = ((copy.deepcopy(state), order) for order in orders)
     return [each for each, order in candidates if all(each.apply_result(result) for result in order)]

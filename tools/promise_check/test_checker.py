@@ -149,6 +149,18 @@ def build_result(operation: str, request: Json, **response: object) -> Result:
 
 
 class ObjectModelTest(unittest.TestCase):
+    def test_prefers_the_order_of_revisions(self) -> None:
+        content: Json = {"size": 1, "checksum": "", "metadata": {}, "locations": [{"blob_id": "aa"}]}
+        state = KeyState(is_versioned=True)
+        state.put_object(content, {"version": 1})
+        state.delete_object({}, {"version": 2})
+        relocation = {"version": 1, "if_revision": 1, "locations": []}
+        results = [
+            Result("relocate_object", relocation, {"version": 1, "revision": 4}),
+            Result("put_object", content | {"locations": []}, {"version": 3}),
+        ]
+        self.assertEqual([each.get_relocated_blob_ids() for each in list_next_states(state, results)], [{"aa"}, set()])
+
     def count_orders(self, *results: Result) -> int:
         """Applies `results` to a key with version 5 and the open upload 6."""
         state = KeyState(is_versioned=False)
