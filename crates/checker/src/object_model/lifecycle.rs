@@ -57,7 +57,11 @@ impl LifecycleExpectation<'_> {
         let (mut versions, mut previous_versions, mut expiry_count) = (Versions::new(), Vec::new(), 0);
         for change in changes {
             let latest_version = versions.keys().next_back().copied();
-            let request = steps.iter().find(|step| is_caused_by(change, step));
+            // An import can reuse the version of an earlier write.
+            let request = steps
+                .iter()
+                .filter(|step| is_caused_by(change, step))
+                .max_by_key(|step| self.is_dated_correctly(change, step));
             let is_due = |version| match change.change_type {
                 // An import can give a version a successor with a later time, just after a scan has found it due.
                 ChangeType::DeleteVersion if Some(version) != latest_version => {
