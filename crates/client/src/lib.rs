@@ -33,6 +33,7 @@ pub mod recovery;
 mod request_pacing;
 mod routing;
 mod shared_reads;
+mod shared_timer;
 mod socket;
 mod tasks;
 mod timer_wheel;

@@ -5,12 +5,14 @@ use std::task::Context;
 
 use tokio::time::{Instant, Sleep};
 use zonemeta_protocol::MonotonicTime;
-use zonemeta_transport::PreciseTimer;
+
+use crate::shared_timer::SharedTimer;
 
 pub(crate) enum WakeupTimer {
     /// The runtime's timer, and its deadline while it is armed. It needs no system call, but is up to 2 ms late.
     Coarse(Pin<Box<Sleep>>, Option<MonotonicTime>),
-    Precise(PreciseTimer),
+    /// Likewise with its deadline.
+    Precise(SharedTimer, Option<MonotonicTime>),
 }
 
 impl WakeupTimer {
@@ -19,7 +21,7 @@ impl WakeupTimer {
     }
 
     pub fn new_precise() -> std::io::Result<WakeupTimer> {
-        PreciseTimer::new().map(WakeupTimer::Precise)
+        SharedTimer::acquire().map(|timer| WakeupTimer::Precise(timer, None))
     }
 
     /// A timer that is armed for an earlier time stays armed, so the wakeup may be early.
@@ -31,7 +33,16 @@ impl WakeupTimer {
     ) {
         let Some(deadline) = deadline else { return };
         let has_expired = match self {
-            WakeupTimer::Precise(timer) => timer.poll_deadline(context, deadline).is_ready(),
+            WakeupTimer::Precise(timer, armed_deadline) => {
+                if deadline > now
+                    && armed_deadline
+                        .is_none_or(|armed_deadline| armed_deadline <= now || deadline < armed_deadline)
+                {
+                    timer.add_waiter(deadline, context.waker());
+                    *armed_deadline = Some(deadline);
+                }
+                deadline <= now
+            }
             WakeupTimer::Coarse(sleep, armed_deadline) => {
                 if sleep.is_elapsed() || armed_deadline.is_none_or(|armed_deadline| deadline < armed_deadline)
                 {
