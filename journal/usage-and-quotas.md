@@ -68,5 +68,7 @@ Both columns include a separate change. Every entry named the fields of the mach
 ## What the tests found
 
 - The bucket table merges a descriptor's rows when it loads, and the merge omitted the new `stripe_count`. No leader after the first enforced a quota. 32 of 120 seeds failed.
+- A check ran while `update_bucket` had reached only some shards. One without the quota ignored the verdict, the others stopped requesting checks, and it accepted a put much later.
+  A check now needs the same quota in all shards, and ends at a shard that ignores its verdict. One seed of 750 showed it.
 - Seed 1285 passed a shard's reply through the positional encoding, which `Quota` cannot take because it omits absent limits. The reply now nests it in a tagged value.
 - A scenario limited a disk to 169 KB, of which 34 KB were free. The counters' entries moved the log's next 128 KiB step into that period, and the node stopped. The scenario now has a larger disk.

@@ -276,7 +276,7 @@ impl ObjectMachine {
         })
     }
 
-    /// Answers with the shard's usage once it has applied `verdict` or a later one.
+    /// Answers with the shard's usage once it has applied `verdict`, or has found it outdated.
     pub(crate) fn store_quota_verdict(
         &mut self,
         context: &mut MachineContext<'_>,
@@ -287,7 +287,9 @@ impl ObjectMachine {
         let Some((quota, layout)) = self.find_quota(bucket_id) else {
             return context.effects.responses.push((reply_id, Ok(Reply::Done)));
         };
-        if self.build_shard_quota(bucket_id).is_some_and(|stored| stored.last_check_id < verdict.check_id) {
+        if self.build_shard_quota(bucket_id).is_some_and(|stored| {
+            stored.last_check_id < verdict.check_id && stored.generation == verdict.shard_generation
+        }) {
             self.divide_verdict(layout, &verdict);
             let table = &mut self.buckets.quotas;
             table.verdict_times.insert(bucket_id, context.now.monotonic);

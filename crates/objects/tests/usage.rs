@@ -133,13 +133,14 @@ fn requests_check(shard: &mut Shard) -> bool {
 /// Runs a check of a bucket that has only this shard.
 fn run_check(shard: &mut Shard) {
     let usage = fetch_shard_usage(shard);
-    let (ShardQuota { quota, last_check_id, .. }, amounts) =
+    let (ShardQuota { quota, last_check_id, generation, .. }, amounts) =
         (usage.quota.unwrap(), usage.counters.unwrap().get_quota_amounts());
     let verdict = QuotaVerdict {
         check_id: (last_check_id.0 + 1, 0),
         quota: quota.0,
         total_amounts: amounts,
         shard_count: 1,
+        shard_generation: generation,
         shard_amounts: amounts,
         shard_range: usage.range,
     };

@@ -44,7 +44,8 @@ pub struct QuotaVerdict {
     /// Of the bucket. See [`crate::UsageCounters::get_quota_amounts`].
     pub total_amounts: [i128; 2],
     pub shard_count: u32,
-    /// What the shard has reported.
+    /// What the shard has reported. It ignores the verdict if its settings have changed since.
+    pub shard_generation: u64,
     pub shard_amounts: [i128; 2],
     pub shard_range: PositionRange,
 }

@@ -41,9 +41,9 @@ impl QuotaCheckTask {
                 self.phase = phase;
             }
             (Phase::Sending { check_id, unanswered_count, .. }, Event::CallFinished { result, .. }) => {
-                // The later check completes the division of the quota, or is repeated.
-                if let Reply::ShardUsage(usage) = result.reply.map_err(Failure::into_error)?
-                    && usage.quota.is_some_and(|quota| quota.last_check_id > *check_id)
+                // Another check or an update has intervened. The shards that need a check request the next.
+                if !matches!(result.reply.map_err(Failure::into_error)?, Reply::ShardUsage(usage)
+                    if usage.quota.as_ref().is_some_and(|quota| quota.last_check_id == *check_id))
                 {
                     return Ok(Some(Output::Done));
                 }
@@ -61,25 +61,27 @@ impl QuotaCheckTask {
     }
 }
 
-/// Returns `None` if the usage is unknown, or the bucket has no quota.
+/// Returns `None` if the usage is unknown, or unless all shards have the same quota. One that an update has not reached
+/// would miss the verdict.
 fn start_verdict_calls(context: &mut Context, layout: BucketLayout, reads: &CounterReads) -> Option<Phase> {
     let total_amounts = reads.sum_counters()?.get_quota_amounts();
-    let iter_quotas = || reads.shards.iter().filter_map(|shard| shard.quota.as_ref());
-    let quota = iter_quotas().max_by_key(|quota| quota.generation)?.quota.0;
-    let last_number = iter_quotas().map(|quota| quota.last_check_id.0).max()?;
+    let quotas: Vec<_> = reads.shards.iter().map(|shard| shard.quota.as_ref()).collect::<Option<_>>()?;
+    let quota = quotas.first().filter(|first| quotas.iter().all(|other| other.quota == first.quota))?.quota.0;
+    let last_number = quotas.iter().map(|quota| quota.last_check_id.0).max()?;
     let check_id = (last_number + 1, context.router.core_context.random.random());
     let (mut unanswered_count, mut last_calls) = (0, Vec::new());
-    for shard in &reads.shards {
+    for (shard, shard_quota) in reads.shards.iter().zip(quotas) {
         let verdict = QuotaVerdict {
             check_id,
             quota,
             total_amounts,
             shard_count: reads.shards.len() as u32,
+            shard_generation: shard_quota.generation,
             shard_amounts: shard.counters?.get_quota_amounts(),
             shard_range: shard.range.clone(),
         };
         let call = build_shard_call(layout, shard, BucketCommand::StoreQuotaVerdict(Box::new(verdict)));
-        if shard.quota.as_ref().is_some_and(|quota| quota.needs_check) {
+        if shard_quota.needs_check {
             last_calls.push(call);
         } else {
             unanswered_count += 1;

@@ -10,6 +10,7 @@ mod harness;
 mod map;
 mod outcomes;
 mod proxies;
+mod quota_checks;
 mod reachability;
 mod request_sizes;
 mod retries;

@@ -55,18 +55,14 @@ impl QuotaWorkload {
         self.max_objects.filter(|_| random.draw_bool(0.5))?;
         Some(match random.draw_index(100) {
             _ if !self.is_created => build_creation(random),
-            0..5 if !self.has_quota => self.build_update(),
-            0..10 => Operation::GetUsage {
+            0..5 if !self.has_quota => build_update(self.quota),
+            0 => build_update(Quota::default()),
+            1..10 => Operation::GetUsage {
                 bucket: QUOTA_BUCKET.into(),
                 prefix: random.choose_item(&["", "a"]).into(),
             },
             share => build_write(random.choose_item(&KEYS), share < 75),
         })
-    }
-
-    fn build_update(&self) -> Operation {
-        let update = BucketUpdate { quota: Some(self.quota), ..BucketUpdate::default() };
-        Operation::UpdateBucket { bucket: QUOTA_BUCKET.into(), update }
     }
 
     /// Takes a call on the quota's bucket. Returns any other, without that bucket in its output.
@@ -79,9 +75,18 @@ impl QuotaWorkload {
         }
         self.is_created |=
             call.result.as_ref().err().is_none_or(|error| error.code == ErrorCode::BucketExists);
-        self.has_quota |= matches!(call.result, Ok(Output::Bucket(_)));
+        if let Ok(Output::Bucket(bucket)) = &call.result {
+            self.has_quota = bucket.quota.is_some();
+        }
         self.calls.push(call);
         None
+    }
+}
+
+fn build_update(quota: Quota) -> Operation {
+    Operation::UpdateBucket {
+        bucket: QUOTA_BUCKET.into(),
+        update: BucketUpdate { quota: Some(quota), ..BucketUpdate::default() },
     }
 }
 
@@ -159,7 +164,7 @@ impl World {
         let creation = build_creation(&mut self.random);
         let _exists = self.execute_operation(creation)?;
         if self.check_usage(QUOTA_BUCKET)?.is_some() {
-            self.fetch_output(self.workload.quota.build_update())?;
+            self.fetch_output(build_update(self.workload.quota.quota))?;
             for _ in 0..3 {
                 self.cross_quota(max_objects)?;
             }
