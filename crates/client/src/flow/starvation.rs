@@ -22,6 +22,8 @@ const FULL_PRIORITY_WAITER_COUNT: f64 = 6.0;
 const STARVED_TARGET_FACTOR: f64 = 1.6;
 /// From this delay on, the window gets no increase. TCP repeats segments from 200 ms on.
 const OVERSHOOT_DELAY: Duration = Duration::from_millis(175);
+/// An overshoot may have had another cause, such as a failover.
+const OVERSHOOT_DECAY_PER_ROUND: f64 = 0.25;
 const INCREASE_PER_WAITER: f64 = 1.0 / 16.0;
 
 /// A route, and the hash of a forwarded key.
@@ -83,12 +85,16 @@ pub(crate) struct Priority {
     /// Whether the previous round had an increase.
     has_increased: bool,
     /// How often an excessive delay has followed an increase. Other clients are then starved too, and do not yield.
-    overshoot_count: u8,
+    overshoot_count: f64,
 }
 
 impl Priority {
     pub fn record_waiters(&mut self, waiter_count: usize) {
         self.waiter_count = self.waiter_count.max(waiter_count);
+    }
+
+    pub fn has_many_waiters(&self) -> bool {
+        self.waiter_count as f64 >= FULL_PRIORITY_WAITER_COUNT
     }
 
     pub fn finish_round(&mut self, estimator: &DelayEstimator, window_size: f64) -> RoundSignal {
@@ -99,12 +105,12 @@ impl Priority {
         if estimator.unweighted_delay < EMPTY_QUEUE_DELAY {
             *self = Priority::default();
         } else if estimator.unweighted_delay >= OVERSHOOT_DELAY {
-            self.overshoot_count =
-                self.overshoot_count.saturating_add(std::mem::take(&mut self.has_increased).into());
+            self.overshoot_count += f64::from(std::mem::take(&mut self.has_increased));
         } else {
             self.has_increased = weight > 0.0;
+            self.overshoot_count = (self.overshoot_count - OVERSHOOT_DECAY_PER_ROUND).max(0.0);
             increase = (excess_count * INCREASE_PER_WAITER).min(window_size / 2.0)
-                * 0.5f64.powi(self.overshoot_count.into());
+                * 0.5f64.powf(self.overshoot_count);
         }
         RoundSignal {
             // The extra weight of long delays would take the window to its minimum, where a round lasts seconds.

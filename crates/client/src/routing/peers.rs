@@ -274,7 +274,12 @@ impl Peers {
         let queueing_delay = round_trip.saturating_sub(expected_delay + core_context.get_local_delay());
         let is_wasted = is_abandoned
             || response.result.as_ref().ok().and_then(find_proxy_error) == Some(ErrorCode::RetryLater);
-        let weight = if is_wasted { WASTED_ANSWER_WEIGHT } else { 1 };
+        // A client that only writes has more wasted answers than others, which would cancel its priority.
+        let weight = if is_wasted && !core_context.window.priority.has_many_waiters() {
+            WASTED_ANSWER_WEIGHT
+        } else {
+            1
+        };
         let sample = Delays { latency, round_trip, queueing_delay: weight * queueing_delay };
         // A handshake mostly waits for processors, and has its own limit. Only a very slow one shows a queue.
         if has_handshake && queueing_delay < HANDSHAKE_ROUND_TRIP_COUNT * (distance + 2 * TARGET_DELAY) {
