@@ -37,8 +37,8 @@ impl Router {
         let delay = (call.options.get_request_timeout() / TIMEOUT_PER_WAIT).min(MAX_SHED_DELAY);
         let call = &mut self.calls[key];
         call.attempts.unsent += 1;
-        // If most paths queue, a later attempt would only lengthen them.
-        if self.core_context.window.is_congested() {
+        // Postponed calls return together. More than one further attempt, or any while most paths queue, prolongs the congestion.
+        if self.core_context.window.is_congested() || call.attempts.get_total() > 0 {
             call.options.max_attempts = 0;
         }
         self.fail_attempt(
