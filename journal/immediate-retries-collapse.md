@@ -1,5 +1,7 @@
 # Immediate retries behind a long queue
 
+The entry node has since been [replaced](application-retries.md), and the tests named here now use application retries.
+
 Found by the project's own benchmark. In `congestion-immediate.toml`, throughput fell to zero and stayed there after the overload.
 The first two attempts made it recover by itself, and [the third](#the-fix-one-connection) removed the seconds without a success.
 

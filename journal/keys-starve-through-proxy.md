@@ -1,5 +1,7 @@
 # Through a saturated proxy, some shards stayed unwritable
 
+The increase per rejection and the replacement of waiters have since given way to a [priority for starved shards](application-retries.md#starved-shards).
+
 **Found by** the project's benchmark on 600 nodes, where a shard was unwritable for 51 s through saturated proxies. On one busy machine, nine nodes behind
 one proxy of one core lost a zone under 81,000 operations/s. Every shard accepted a write after 1.1 s, but one probe then failed for 7.5 s, each time with
 "the client's congestion window is full". 30 nodes behind two proxies had 2.1 s at 45,000 operations/s.

@@ -1,5 +1,7 @@
 # A zone's partition during a surge of immediate retries stops all service
 
+The entry node has since been [replaced](application-retries.md), and the tests named here now use application retries.
+
 **Found by** an independent model-run review of [the fix for larger clusters](immediate-retries-collapse.md#larger-clusters). **Open.**
 
 **Symptom.** `congestion-immediate.toml`, with zone 0 cut off from the other nodes, but not from the clients, 4 s into the surge of 15 s. On a busy machine:

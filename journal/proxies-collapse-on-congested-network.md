@@ -1,5 +1,7 @@
 # Through proxies, a congested network served almost nothing
 
+The entry node has since been [replaced](application-retries.md), and the tests named here now use application retries.
+
 **Found by** a model-run developer, who checked [a change to the window](keys-starve-through-proxy.md) against the commit before it.
 
 **Symptom.** `congestion.toml --proxies 3` puts 540 clients, the proxies and nine nodes behind one packet queue. Of 8,100 operations/s, 3 to 7 succeeded, and nearly all

@@ -60,6 +60,12 @@ def test_congestion_fails_under_one_percent(tmp_path):
     assert totals["succeeded"] >= 0.99 * totals["offered"]
 
 
+def test_grpc_callers_recover_from_a_surge_on_a_congested_network(tmp_path):
+    rows = run_workload("congestion-application", tmp_path, "--proxies", "3", "--grpc", "--duration-s", "33")["seconds"]
+    later_rows = [row for row in rows if row["second"] >= 30]
+    assert sum(row["succeeded"] for row in later_rows) >= 0.99 * sum(row["offered"] for row in later_rows)
+
+
 def test_rebuild_from_capped_disks_fails_under_one_per_mille(tmp_path):
     report = run_workload("rebuild-capped-disks", tmp_path, "--nodes", "3", "--sample-keys", "512")
     failover_end_s = report["faults"][0]["at_s"] + 2

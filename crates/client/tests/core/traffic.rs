@@ -373,3 +373,28 @@ fn admit_every_shard_of_a_periodic_burst_under_congestion() {
     assert!(request_counts.iter().sum::<u32>() < 300, "the window rejected too little: {request_counts:?}");
     assert!(request_counts.iter().all(|&count| count >= 3), "{request_counts:?}");
 }
+
+#[test]
+fn postpone_a_call_once_while_its_leader_is_congested_and_no_follower_can_relay() {
+    for is_congestion_lasting in [false, true] {
+        let mut harness = Harness::new_large();
+        harness.run_reads(&[1, 2, 3, 4], 100, |_| 0);
+        let report_nodes = |harness: &mut Harness, node_ids: &[u16]| {
+            for &node_id in node_ids {
+                harness.congested_node = Some(NodeId(node_id));
+                assert_eq!(harness.run_reads(&[10], 1, |_| 0), 0);
+            }
+        };
+        report_nodes(&mut harness, &[2, 3]);
+        harness.advance_time(if is_congestion_lasting { 0 } else { 1800 });
+        report_nodes(&mut harness, &[1]);
+        harness.submit(build_shard_read(1));
+        harness.advance_time(499);
+        harness.assert_idle();
+        harness.advance_time(1);
+        match is_congestion_lasting {
+            true => assert!(harness.take_error().message.contains("no follower can relay")),
+            false => assert!(harness.take_any_request().is_relayed),
+        }
+    }
+}
