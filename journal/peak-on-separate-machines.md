@@ -29,3 +29,26 @@ The longest outages after the cuts were 4.3 and 2.8 s, and 2.0 and 1.7 s in the 
 - The four server machines that lost 1.0 to 1.6 cores were all in zone b. The failures that every process saw occurred while that zone carried half of the load, and not while it was cut off.
 - A survivor's mean service time of a lookup rose from 18 to 50 ms. Fifteen seconds after each cut, when standbys are created, the survivors' TCP segments rose by a fifth and the failures began. We infer
   that requests then outlast TCP's 40 ms of delayed acknowledgement, because the load machines received more segments without more bytes.
+
+## 600 nodes, on slower machines
+
+Commit `b6733b4`, with the new client window, at the same rate, and the clients on 120 machines. Zone a was cut off for 25 s. The first load used TCP. All nodes were then killed and restarted, which took
+8 s until every shard had a leader, and the second load used datagrams. No checked history had a violation. One process of the second load had not finished when the reports were copied.
+
+These machines were much slower: 27 of the 120 server machines lost over a core to their host before the cut, and 13 over 1.5 cores, against 3 and 1 in the first run. The median one had half a core idle.
+The runs therefore cannot tell whether the code has become better or worse.
+
+| Failed operations, all processes; the median process | TCP | Datagrams |
+|---|---|---|
+| Before the cut | 7.4%; 3.2% | 2.4%; 0.6% |
+| During it | 48%; 45% | 43%; 38% |
+| The 10 s after the return | 51%; 46% | 43%; 38% |
+| 25 to 40 s after the return | 32%; 27% | 17%; 10% |
+
+Some shards acknowledged no probe for the whole TCP run, and for at least 57 s in the other. Under this overload, about half of the second load fell back to TCP.
+
+- **A relayed frame had no size limit.** Nodes that found the controller's leader congested sent their load reports through its followers. The relay counted the answers, with up to 1,000 map changes each,
+  as empty, and built frames of up to 35 MB. The follower then closed the connection, at least 16 times. The relay now counts their encoded size.
+- **Map changes leave from one node.** During about 1,000 splits the controller's leader sent 30 to 49 MB/s. By reading, each node fetches each change from it. They could take the catalog's relays; that is not built.
+- **The benchmark's preparation saturated the controller.** 120 processes polled the whole bucket list there, at 130 MB/s for a minute. They now poll one name.
+- **Slow machines keep their leaders.** One that had lost 2.6 cores still led 15 to 20 shards per node after 23 s of load, which is the mean.

@@ -56,7 +56,7 @@ impl Run<'_> {
         for index in 0..MAX_PROBE_BUCKET_COUNT {
             let name = format_probe_bucket(&self.plan.bucket_prefix, index);
             self.execute_creations([&name], Some(MAX_STRIPE_COUNT))?;
-            let layout = self.fetch_layout(&name)?;
+            let layout = self.find_layout(&name)?.context("a new bucket was deleted")?;
             self.probe_keys.add_probe_bucket(name, layout);
             if self.probe_keys.has_enough_probe_buckets(map) {
                 break;
@@ -98,26 +98,32 @@ impl Run<'_> {
 
     fn wait_for_buckets(&self, names: &BTreeSet<String>) -> Result<BTreeMap<String, BucketLayout>> {
         let deadline = Instant::now() + BUCKET_WAIT_TIMEOUT;
-        loop {
-            let layouts = self.list_layouts()?;
-            let Some(name) = names.iter().find(|name| !layouts.contains_key(*name)) else {
-                return Ok(layouts);
-            };
+        // The buckets are created in order. Hundreds of processes that poll the whole list would saturate the controller.
+        let mut missing_name = names.last();
+        while let Some(name) = missing_name {
+            if self.find_layout(name)?.is_some() {
+                let layouts = self.list_layouts()?;
+                missing_name = names.iter().find(|name| !layouts.contains_key(*name));
+                if missing_name.is_none() {
+                    return Ok(layouts);
+                }
+            }
             ensure!(
                 Instant::now() < deadline,
                 "bucket {name:?} does not exist after {BUCKET_WAIT_TIMEOUT:?}; expected process 0 to create it"
             );
             std::thread::sleep(BUCKET_POLL_INTERVAL);
         }
+        self.list_layouts()
     }
 
     fn call_controller(&self, request: ControlRequest) -> Result<ControlResponse> {
         self.cluster.runtime.block_on(self.cluster.call_controller(request, UNTIMED_OPTIONS))
     }
 
-    fn fetch_layout(&self, name: &str) -> Result<BucketLayout> {
+    fn find_layout(&self, name: &str) -> Result<Option<BucketLayout>> {
         match self.call_controller(ControlRequest::GetBucket { name: name.to_owned() })? {
-            ControlResponse::Entry(entry) => Ok(entry.current.context("a new bucket was deleted")?.layout),
+            ControlResponse::Entry(entry) => Ok(entry.current.map(|bucket| bucket.layout)),
             response => bail!("GetBucket returned {response:?}"),
         }
     }

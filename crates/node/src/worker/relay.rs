@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use zonemeta_protocol::codec::encode_message;
 use zonemeta_protocol::{
     MAX_DELAYED_BYTES, MonotonicTime, NodeId, Rejection, Reply, Request, RequestBody, ShardId, ShardRequest,
 };
@@ -84,6 +85,22 @@ struct Batch {
 }
 
 impl Batch {
+    fn add_message(&mut self, id: RelayId, message: RelayMessage) {
+        self.size_bytes += MESSAGE_OVERHEAD_BYTES
+            + match &message {
+                RelayMessage::Request { size_bytes, .. }
+                | RelayMessage::IndirectRequest { size_bytes, .. } => *size_bytes as usize,
+                // The estimate omits replies that are no reads, such as the map changes in the answer to a load report.
+                RelayMessage::Response(Ok(Reply::Control(response))) => encode_message(response).len(),
+                RelayMessage::Response(result) => result.as_ref().map_or(0, Reply::estimate_read_bytes),
+            };
+        self.messages.push((id, message));
+    }
+
+    fn is_full(&self) -> bool {
+        self.size_bytes >= MAX_DELAYED_BYTES
+    }
+
     fn take_frame(&mut self, now: MonotonicTime, to: NodeId) -> Effect {
         let Batch { messages, .. } = std::mem::replace(self, Batch { sent_at: now, ..Batch::default() });
         Effect::Send { to, frame: PeerFrame(FrameBody::Relay(messages)) }
@@ -219,14 +236,8 @@ impl Worker {
 
     fn queue_relay_message(&mut self, to: NodeId, id: RelayId, message: RelayMessage) {
         let batch = self.relay.batches.entry(to).or_default();
-        batch.size_bytes += MESSAGE_OVERHEAD_BYTES
-            + match &message {
-                RelayMessage::Request { size_bytes, .. }
-                | RelayMessage::IndirectRequest { size_bytes, .. } => *size_bytes as usize,
-                RelayMessage::Response(result) => result.as_ref().map_or(0, Reply::estimate_read_bytes),
-            };
-        batch.messages.push((id, message));
-        if batch.size_bytes >= MAX_DELAYED_BYTES {
+        batch.add_message(id, message);
+        if batch.is_full() {
             self.effect_buffer.effects.push(batch.take_frame(self.context.now.monotonic, to));
         }
     }
@@ -345,5 +356,28 @@ impl Worker {
             };
             self.effect_buffer.answer_caller(sent.caller, Err(rejection));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_protocol::{ControlResponse, Directives, MapDelta, PlacementResponse};
+
+    use super::*;
+    use crate::MAX_PEER_FRAME_BYTES;
+
+    #[test]
+    fn fill_batch_of_answers_to_load_reports_below_frame_limit() {
+        let delta = MapDelta { removed_nodes: (1..2000).map(NodeId).collect(), ..MapDelta::default() };
+        let directives = Directives { map_delta: Some(delta), ..Directives::default() };
+        let reply =
+            Reply::Control(ControlResponse::Placement(PlacementResponse::Directives(directives)).into());
+        let id = RelayId { shard_id: ShardId::CONTROLLER, follower_nonce: 1, leader_nonce: 2, sequence: 3 };
+        let mut batch = Batch::default();
+        while !batch.is_full() {
+            batch.add_message(id, RelayMessage::Response(Ok(reply.clone())));
+        }
+        let size_bytes = encode_message(&batch.messages).len();
+        assert!(size_bytes < MAX_PEER_FRAME_BYTES.min(4 * MAX_DELAYED_BYTES), "size_bytes={size_bytes}");
     }
 }
