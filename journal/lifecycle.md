@@ -44,3 +44,37 @@ The lifecycle clock holds a step in either direction for an hour. A new leader c
 A step that a leader has seen is replicated at once, so a failover does not turn it into downtime. Never following a step would be safer, but one long outage would then delay expiry for good.
 
 Only buckets with rules use this clock for `modified_at`, and only their shards store it. Other writes pay one test of an option.
+
+## Measurements
+
+Nine nodes on an otherwise idle machine of 32 cores ran `production.toml --tls` with 1M objects each, not 5M, for lack of disk space. The zone's packets were not dropped, because `nft` was missing.
+The first two rows alternated, and the third ran later. Each has three runs, none with a violation or an early expiry. The host stalled in one run without a rule, which is in parentheses.
+
+| Expiries per step | Rate per node, healthy | Rate per survivor, zone down | Worst write p99 from 100 s | Lowest success of a window |
+|---|--:|--:|--:|--:|
+| No rule | | | 20, 26 ms (failures) | 99.86, 99.36% (85.6%) |
+| 64 | 1,480, 1,170, 1,120 | 580, 640, 630 | 22, 34, 34 ms | 99.09, 99.18, 99.17% |
+| 192 | 2,900, 2,840, 2,540 | 2,080, 1,730, 1,410 | 27, 33, 54 ms | 97.85, 99.71, 92.41% |
+
+I had expected the pacer to set the rate. Under load it was the pause after each bulk read, which is a multiple of the read's duration, waits included. Larger steps met the rate, but two of their three runs
+lost far more requests when the zone returned. So a step has 192 expiries, and 64 while a voter is down or behind. That combination was not measured. Without a rule, p99 is already 110 to 440 ms while the zone is down.
+
+The first 20 s reached only 680 to 790/s, because few rows were due and the scan was the limit. A node reaches 2,500/s only while an eighth of the scanned rows is due. In the steady state the due share
+grows until the rates balance, which takes a lag of one pass. An index by due time would remove that limit.
+
+## Deliberate bugs
+
+The simulator's first failing seed, from 0. Without a bug, seeds 0 to 799 passed, with 3,337 checked expiries.
+
+| Bug | Seed |
+|---|--:|
+| Written keys are ignored | 94 |
+| Blocked keys are ignored | 94 |
+| The snapshot does not wait for earlier proposals | 21 |
+| Expiry by the leader's wall clock | 140 |
+| A version ages from its own time | 6 |
+| Writes do not lower the bound | 6 |
+| A marker that hides versions is removed | 6 |
+| Records are dated by the leader's clock, limited to the median | None of 300; only a unit test covers it |
+
+The simulator never steps the median far, so steps of all clocks are also covered by unit tests alone. No real process has run with a wrong clock.

@@ -258,6 +258,7 @@ impl Shard {
             !self.replica.is_transferring() && self.replica.is_serving(context, context.now.monotonic);
         let Some(service) = self.service.as_mut().filter(|_| is_active) else { return Ok(()) };
         service.call_machine(context, &self.replica, effect_buffer, |machine, machine_context| {
+            machine.set_under_replicated(!self.replica.are_voters_caught_up(context));
             machine.handle_tick(machine_context)
         })
     }

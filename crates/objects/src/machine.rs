@@ -540,6 +540,10 @@ impl StateMachine for ObjectMachine {
         is_loaded
     }
 
+    fn set_under_replicated(&mut self, is_under_replicated: bool) {
+        self.lifecycle.is_under_replicated = is_under_replicated;
+    }
+
     fn get_lifecycle_lag_ms(&self) -> u64 {
         self.lifecycle.lag_ms
     }

@@ -263,3 +263,17 @@ fn date_a_record_correctly_if_a_new_leader_knows_two_clocks_and_its_own_is_wrong
         assert_eq!(shard.get_record("key").unwrap().modified_at.0, true_ms, "error_ms is {error_ms}");
     }
 }
+
+#[test]
+fn expire_less_in_each_step_while_a_voter_is_missing() {
+    let count_expiries = |is_under_replicated| {
+        let mut shard = start_shard(false, vec![build_rule("", Some(10), None)]);
+        (0..500).for_each(|index| _ = shard.put_object(&index.to_string(), &[]));
+        shard.get_machine().set_under_replicated(is_under_replicated);
+        read_next_step(&mut shard, 11_000);
+        shard.deliver_read_output(0);
+        shard.commit_proposals();
+        500 - shard.list_rows(RECORD_FAMILY).len()
+    };
+    assert_eq!([false, true].map(count_expiries), [192, 64]);
+}

@@ -163,6 +163,9 @@ pub trait StateMachine: Send {
         0
     }
 
+    /// Tells before each tick whether a voter is down or behind.
+    fn set_under_replicated(&mut self, _is_under_replicated: bool) {}
+
     /// Returns for how long a lifecycle rule may have had something to expire.
     fn get_lifecycle_lag_ms(&self) -> u64 {
         0

@@ -34,6 +34,11 @@ use crate::rows::is_request_uuid;
 use crate::validation::get_bucket_id;
 use crate::write::Evaluation;
 
+/// The worker evaluates a step's expiries without a pause. Under load it starts about 20 steps a second, whatever their size.
+const MAX_STEP_EXPIRY_COUNT: usize = 192;
+/// Replaces that while a voter is down or behind, which must later catch up on every expiry.
+const UNDER_REPLICATED_STEP_EXPIRY_COUNT: usize = 64;
+
 pub(crate) struct Lifecycle {
     /// `None` while no bucket of the shard has a rule.
     clock: Option<LifecycleClock>,
@@ -46,6 +51,7 @@ pub(crate) struct Lifecycle {
     last_bucket_id: BucketId,
     /// As of the latest tick, for how long something may have been due.
     pub lag_ms: u64,
+    pub is_under_replicated: bool,
 }
 
 struct RunningStep {
@@ -66,6 +72,7 @@ impl Lifecycle {
             paused_until: MonotonicTime::default(),
             last_bucket_id: BucketId(0),
             lag_ms: 0,
+            is_under_replicated: false,
         }
     }
 
@@ -268,6 +275,11 @@ impl ObjectMachine {
             rules: self.find_step_settings(context, bucket_id)?.lifecycle_rules.clone(),
             slots: self.buckets.list_slots(bucket_id),
             shard_range: self.range.clone(),
+            max_expiry_count: if self.lifecycle.is_under_replicated {
+                UNDER_REPLICATED_STEP_EXPIRY_COUNT
+            } else {
+                MAX_STEP_EXPIRY_COUNT
+            },
             cursor: self.buckets.lifecycle_progress.0[&bucket_id].pass.as_ref()?.cursor.clone(),
             now_ms: Some(self.lifecycle.get_expiry_time_ms(context)).filter(|&now_ms| now_ms > 0)?,
         };

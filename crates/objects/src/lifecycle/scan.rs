@@ -18,8 +18,6 @@ use crate::rows::{RECORD_FAMILY, UPLOAD_FAMILY, UploadRow, VERSION_FAMILY, encod
 use crate::upload_reads::read_parts;
 
 const MAX_STEP_ROW_COUNT: u64 = 2048;
-/// The worker evaluates them without a pause. A loaded worker starts about 20 steps a second, whatever their size.
-const MAX_STEP_EXPIRY_COUNT: usize = 192;
 const MAX_STEP_EXPIRY_BYTES: usize = 256 << 10;
 /// A larger row counts as several.
 const ROW_COST_BYTES: usize = 512;
@@ -46,6 +44,7 @@ pub(super) struct StepRequest {
     pub rules: Vec<LifecycleRule>,
     pub cursor: Bytes,
     pub now_ms: u64,
+    pub max_expiry_count: usize,
 }
 
 pub(crate) struct StepResult {
@@ -152,7 +151,7 @@ fn get_row_position(row_key: &[u8]) -> Position {
 impl Step<'_> {
     fn is_full(&self) -> bool {
         self.result.row_count >= MAX_STEP_ROW_COUNT
-            || self.result.due_rows.len() >= MAX_STEP_EXPIRY_COUNT
+            || self.result.due_rows.len() >= self.request.max_expiry_count
             || self.due_bytes >= MAX_STEP_EXPIRY_BYTES
     }
 

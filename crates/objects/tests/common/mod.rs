@@ -118,8 +118,8 @@ impl Shard {
         reply_id
     }
 
-    pub fn get_machine(&self) -> &ObjectMachine {
-        &self.machine
+    pub fn get_machine(&mut self) -> &mut ObjectMachine {
+        &mut self.machine
     }
 
     pub fn take_proposals(&mut self) {
