@@ -34,8 +34,9 @@ continuously before any outage. The workload now adds large records that never c
 |---|---|---|---|---|---|
 | The growth by a sixth may use the whole write reserve | 2,500 | 99, 45, 68, 48 | 1.47 times the initial | 0 | 4.9% |
 | After a growth by an eighth, the disk is low neither for the planner nor for the engine | 625 | 60 throughout | 1.38 times | 0 | 3.8% |
+| The same | 2,500 | 58 throughout | 1.38 times, flat from the tenth retention on | 0 | 0 |
 
-One run each, on a machine with a load average of 60 to 110. The rates differ, so the rows do not isolate the rule: 2,500 writes/s overloaded the four cores of the second run even before the outage.
+One run each, on a machine with a load average of 40 to 110. The rows do not isolate the rule: the first had a build with less optimization, and the second had four busy cores and retentions of 30 s.
 The first rule cycled by construction, because a copy is dropped at half of that reserve. It also left the engine below its target of free space, and latency rose as it got there.
 
 In the second run, use rose until 450 s, fell at a round of merges, and ended 2 to 9% above that peak. Twenty retentions at this rate are too short to show a flat line. The simulator's totals are flat:
@@ -61,3 +62,6 @@ They were measured only together, and with the faster standby changes. `workload
 |---|---|---|
 | Before | 44, 39, 44 | 0.61, 0.59, 0.59 s |
 | After | 26, 26, 26 | 1.70, 0.59, 0.94 s |
+
+Four later runs shared their cores with compilers. At load averages of 38 and 47, the last rejection came in seconds 37 and 32, which is within the goal of 30 s from the surge. At 42 and 84,
+rejections lasted to the end, with 36% success in one window and a write outage of 3.6 s in the first. Whether only the processor explains those two is not known.
