@@ -2,7 +2,7 @@
 
 ## Problem
 
-`production.toml` misses its p99 of 50 ms while part of the core is idle. This entry has the diagnosis. No remedy is built yet.
+`production.toml` misses its p99 of 50 ms while part of the core is idle. The first sections have the diagnosis, and [the remedies](#remedies) follow.
 
 ## Method
 
@@ -60,8 +60,78 @@ Most page faults come from the buffers of `ReadRing::read_batch` and `TableCurso
 | 0.3.0 | 9.35, 9.57, 9.47 | 13.89, 13.81, 13.91 |
 | Later | 9.51, 9.56, 9.51 | 13.97, 13.95, 13.85 |
 
-## Untested remedies
+## Remedies
 
-1. Limit a round's socket writes, as its reads are, so that peers are read about once per millisecond. The limit must be at least the round's reads.
-2. Let merges wait while the worker has a backlog, with a guaranteed share that grows with their debt.
-3. Reuse the two buffers above.
+These runs used three nodes with TLS, 1,800 clients and 15M records per node, on five cores of an Intel Xeon (model 207), with two cores for the generator. The machine had a load
+average of 60 to 130, and unpinned programs ran on those cores at times. Equal runs differ by a factor of two in p99, so only large differences count. No run had a violation.
+
+### The convoy
+
+A trace of every round confirmed the inference. At 11,000 with a zone down, a survivor read no socket for 20 to 37 ms while it wrote 400 to 500 responses. It then read 400 requests
+together, which one confirmation released as the next burst. Meanwhile its peer idled. It received about 170 frames per second, and the core was only 92% busy.
+
+### Each change
+
+One build had a switch for each. Runs of 45 s at 11,000, with a zone down from 8 to 30 s. Figures are per run, in ms. † had the trace on.
+
+| Changes | Median second's p99 in the outage: write; lookup | Worst second of the return | Seconds over 50 ms in its first 8 |
+|---|---|---|---|
+| None | 46; 49, and 118; 129 † | 264, 320 † | 5, 5 † |
+| Bounded writes | 33; 35, 36; 39, and 52; 58 † | 186, 195, 215 † | 5, 4, 5 † |
+| And lookups during their round | 39; 36 | 297 | 6 |
+| And shares of the processor | 34; 30 | 136 | 2 |
+
+- **Bounded writes.** A round writes 32 sockets plus an eighth of the backlog. The longest rounds of a second fell from 20 to 37 ms to 5 to 10.
+- **Lookups during their round.** A get is evaluated at its arrival, and only its answer waits. That is as safe as a read after the round: the round shows that no later leader had committed anything
+  at the arrival, and the applied state only advances. Lookups went from 2 to 3 ms slower than writes to 3 to 4 ms faster in every run, and their p50 from 13.4 to 11.6 ms. Writes gained nothing measurable.
+  During a transfer, a get still waits unevaluated, so that it is redirected and not rejected.
+- **Shares of the processor.** Snapshot reads had a quarter of the core per thread by their nice value, and a byte budget that ignored the rows they skip. Now they and merges pause by their CPU time.
+  A profile of a return shows snapshots at 6 to 8%. This replaces the budget's reaction to a load of 92%.
+- **Standbys get a round only if it needs them.** They receive no entries while both voters answer, so the rounds were their only frequent frames. Six nodes on the five cores at 4,000 per node, with 36 clients and no TLS, in two alternating runs:
+
+  | Build | Packets per operation: before; with standbys | µs per operation: likewise |
+  |---|---|---|
+  | Every round to standbys | 3.01; 3.20, and 3.03; 3.21 | 69; 82, and 70; 81 |
+  | Only when needed | 3.02; 3.03, in both | 69; 75, in both |
+
+`zone-loss.toml` for 20 s on three nodes at 40,000 met its target in two runs with the first three changes, and in two alternating ones without. Most seconds of the outage had a p99 of 15 to 21 ms in all four.
+
+### Not kept, or not built
+
+| Option | Result |
+|---|---|
+| `max_delay` of 8 ms in place of 26 | 30; 26 ms |
+| A longest cycle of 4 ms, and 96 reads per round | 28; 25 ms |
+| Frames three times per cycle | 29; 25 ms |
+| One confirmation per peer, through a counter of the node's term changes | Not built. Receiving all peer frames takes 1.3% of a survivor's core on three nodes, so it could save about that. Rounds already share their frames |
+| Merges under `SCHED_IDLE`, or a nice value that follows the debt | Not built. A thread cannot raise its priority again without a privilege |
+
+The first three are single runs within the noise of 34; 30, and batched workloads depend on those intervals.
+
+**Wrong guess.** The first pause began at the end of its slice. A slice also waits for the core and the disk, so merges got 2 to 3% where 8% was intended. That wait now counts toward the pause.
+
+### The whole workload
+
+`production.toml` at 9,200 on three nodes. Each figure is the p99 of a 5 s window, the higher of writes and lookups, in ms. The later builds also have [resumable reads](resumable-reads.md), and the last ones [datagrams](datagrams.md).
+
+| Build | Lost zone | Worst before the fault | Outage: median; worst | Worst around the return | Target |
+|---|---|---|---|---|---|
+| `741c87de` | 0 | 20 | 26; 36 | 251 | Missed |
+| `b6733b45` | 0 | 39 | 23; 44 | 224 | Missed |
+| `741c87de` | 1 | 55 | 30; 69 | 199 | Missed |
+| `de65e6ca` | 1 | 106 | 17; 19 | 91 | Missed |
+| `de65e6ca`, 600 clients | 2 | 9 | Three quarters failed at worst | Likewise | Missed |
+| The same again | 2 | 10 | 15; 18 | 31 | Met |
+| `de65e6ca`, `production-collector.toml` | 0 | 25 | 34; 45 | 44 | Met |
+| `de65e6ca` | 2 | 10 | 16; 20 | 55 | Missed |
+
+The machine's load fell during the last three runs. The collector acknowledged 942,875 entries without a failed call.
+In the failed run, the generator fell 21 s behind on one core's worth of time, log syncs were slow, and the nodes were half idle. That points to a stall of the machine, which we did not confirm.
+
+At 14,000, one run of 45 s had a p99 of 23 to 50 ms in all seconds of the outage but one, and 285 ms at the return. One survivor's worst partition rose from 14 to 27 runs, which misses the target.
+
+## Open
+
+- **The return.** 1,800 clients complete their TLS handshakes within 1.3 s, and a profile shows the generator's two cores at 80 to 100% meanwhile. With 600 clients the return passes. How much of that second's latency is the generator's needs a run with more cores.
+- Nine nodes, 20,000 operations/s, and the run of 12 minutes are not measured.
+- The worker's time has no single large part outside the network (30% of the core) and the engine. Replication takes about 5%.
