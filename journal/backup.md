@@ -50,6 +50,22 @@ The end-to-end tests passed in their first run. The simulator failed 6 of its fi
 
 Reading the feed and the scans found no wrong answer. One spurious `cursor_expired` was possible: a first page skipped a gap whose stamp was not applied yet, and returned a cursor below it.
 
+## Puts that would undo a relocation
+
+On real processes, a restore in the source left two keys, exited with 0, and reported them as written meanwhile. In both, a put after `--as-of` had kept bytes of the
+restored record and was then relocated. The shard refused the restore's put for its fingerprints, with the same error as for a failed condition.
+
+| Option | Result |
+|---|---|
+| Exempt a restore from the fingerprints | Rejected. The old volume may have failed, and in an unversioned bucket the put would release the only good copy |
+| Follow the relocation of a later version that has exactly the same locations | Chosen. It covers a copy that changes only metadata, and a repeated restore |
+| Map a part of the bytes to the new locations | Impossible, because zonemeta does not interpret locations. A lookup tells this refusal from a conflict, and the restore exits with 4 |
+
+## A deletion that a recovery has lost
+
+The backup had recorded a bucket's deletion, and `admin recover` then chose a survivor from before it. The restore found the name taken by a bucket that it
+considered deleted, so it had no creation token, skipped every key of that name, and exited with 0. It now writes to whichever bucket has the name in the catalog.
+
 ## Speed
 
 [docs/backup.md](../docs/backup.md#speed) has the method. The machine was too busy for rates, so the comparison is of CPU time, in three alternating runs.

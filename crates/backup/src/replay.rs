@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use zonemeta_protocol::{
-    ChangeType, Condition, Error, ObjectContent, PackedRecord, Record, RecordStamp, Timestamp,
+    ChangeType, Condition, Error, Location, ObjectContent, PackedRecord, Record, RecordStamp, Timestamp,
 };
 
 use crate::{StoredChange, describe_damage};
@@ -22,7 +22,9 @@ pub struct KeyHistory {
     /// By version: those of the restored time, with their last known locations.
     pub restored: BTreeMap<u64, Version>,
     /// The key's record after the last change.
-    pub current: Option<Record>,
+    current: Option<Record>,
+    /// Replaces the locations of the restored current record in a put, because a relocation has released those.
+    relocated_locations: Option<Vec<Location>>,
     /// Of the last change after the restored time, other than a relocation.
     changed_at: Option<Timestamp>,
 }
@@ -88,19 +90,48 @@ impl KeyHistory {
             return Ok(KeyHistory {
                 current: find_current_record(&restored).cloned(),
                 restored,
-                changed_at: None,
+                ..KeyHistory::default()
             });
         }
         let (mut present, mut changed_at) = (restored.clone(), None);
+        let mut relocated_locations = None;
         for change in later {
             if change.change_type == ChangeType::Relocate {
-                follow_relocation(&mut restored, &present, &decode_version(&change.record)?.record);
+                let relocated = decode_version(&change.record)?.record;
+                follow_relocation(&mut restored, &present, &relocated);
+                if let Some((record, previous)) =
+                    find_current_record(&restored).zip(present.get(&relocated.version))
+                {
+                    // A later version can share the locations of the restored one.
+                    let locations = relocated_locations.as_ref().unwrap_or(&record.content.locations);
+                    if record.version == relocated.version
+                        || (!locations.is_empty() && *locations == previous.record.content.locations)
+                    {
+                        relocated_locations = Some(relocated.content.locations);
+                    }
+                }
             } else {
                 changed_at = Some(change.committed_at);
             }
             apply_change(&mut present, change)?;
         }
-        Ok(KeyHistory { restored, current: find_current_record(&present).cloned(), changed_at })
+        Ok(KeyHistory {
+            restored,
+            current: find_current_record(&present).cloned(),
+            relocated_locations,
+            changed_at,
+        })
+    }
+
+    /// Takes the result of a lookup, if changes are missing. A later revision of the restored version has its latest locations.
+    pub fn set_current_record(&mut self, current: Option<Record>) {
+        if let Some((current, restored)) = current.as_ref().zip(find_current_record(&self.restored))
+            && current.version == restored.version
+            && current.revision > restored.revision
+        {
+            self.relocated_locations = Some(current.content.locations.clone());
+        }
+        self.current = current;
     }
 
     /// Whether only a bucket with versioning can hold the restored versions.
@@ -109,7 +140,10 @@ impl KeyHistory {
     }
 
     pub fn plan_undo(self, options: &UndoOptions) -> Undo {
-        let content = find_current_record(&self.restored).map(|record| &record.content);
+        let mut content = find_current_record(&self.restored).map(|record| record.content.clone());
+        if let Some((content, locations)) = content.as_mut().zip(self.relocated_locations) {
+            content.locations = locations;
+        }
         let is_selected = options.changed_after.is_none_or(|time| self.changed_at > Some(time))
             && options.changed_before.is_none_or(|time| self.changed_at < Some(time));
         let condition = self.current.as_ref().map_or(Condition::IfAbsent, |record| Condition::IfRevision {
@@ -117,9 +151,9 @@ impl KeyHistory {
             version: Some(record.version),
         });
         match content {
-            _ if content == self.current.as_ref().map(|record| &record.content) => Undo::Unchanged,
+            _ if content.as_ref() == self.current.as_ref().map(|record| &record.content) => Undo::Unchanged,
             _ if !is_selected => Undo::Unselected,
-            Some(content) => Undo::Put(condition, content.clone()),
+            Some(content) => Undo::Put(condition, content),
             None if options.deletes_newer => Undo::Delete(condition),
             None => Undo::Newer,
         }

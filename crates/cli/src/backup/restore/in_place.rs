@@ -7,7 +7,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{
     BucketRecord, FeedProgress, KeyHistory, KeySelection, RestoredBucket, Undo, UndoOptions, resolve_buckets,
 };
-use zonemeta_protocol::{BucketId, Error, ErrorCode, Mutation, Timestamp, WriteTarget};
+use zonemeta_protocol::{BucketId, Condition, Error, ErrorCode, Mutation, Record, Timestamp, WriteTarget};
 
 use super::{RestoreArguments, RestoreJob};
 use crate::backup::{get_error_code, repeat_request};
@@ -38,6 +38,9 @@ impl RestoreJob<'_> {
             if self.check_name(bucket, &entry).is_ok() {
                 creation_tokens.insert(&bucket.name, self.create_bucket(bucket, 0).await?);
                 created.push(bucket);
+            } else if let Some(current) = &entry.current {
+                // It can be a bucket whose deletion is in the backup, if a recovery has lost that deletion.
+                creation_tokens.insert(&bucket.name, current.creation_token);
             }
         }
         let undo = UndoJob { job: self, creation_tokens, has_feed };
@@ -120,24 +123,46 @@ impl RestoreJob<'_> {
 }
 
 impl UndoJob<'_> {
+    async fn fetch_record(&self, name: &str, key: &str) -> Result<Option<Record>> {
+        match repeat_request(self.job.timeout, async || self.job.client.get_object(name, key).await).await {
+            Err(error)
+                if matches!(get_error_code(&error), Some(ErrorCode::NoSuchKey | ErrorCode::NoSuchBucket)) =>
+            {
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Counts a write that got `precondition_failed`. If `condition` still holds, the put would have undone a relocation.
+    async fn report_refusal(
+        &self,
+        name: &str,
+        key: &str,
+        condition: Condition,
+        error: anyhow::Error,
+    ) -> Result<()> {
+        if let Condition::IfRevision { revision, .. } = condition
+            && self.fetch_record(name, key).await?.is_some_and(|record| record.revision == revision)
+        {
+            print_notice(format_args!(
+                "Cannot restore {key:?} in bucket {name}: a relocation has released some of its bytes"
+            ));
+            self.job.add_count(|counts| &mut counts.refused_count);
+        } else {
+            print_notice(format_args!("Left {key:?} in bucket {name}: {error}"));
+            self.job.add_count(|counts| &mut counts.conflict_count);
+        }
+        Ok(())
+    }
+
     async fn undo_key(&self, bucket: &RestoredBucket, key: String, mut history: KeyHistory) -> Result<()> {
         let (job, name) = (self.job, &bucket.name);
         let RestoreArguments {
             changed_after, changed_before, delete_newer, dry_run, assume_bytes_exist, ..
         } = *job.arguments;
         if !self.has_feed {
-            let lookup = repeat_request(job.timeout, async || job.client.get_object(name, &key).await);
-            history.current = match Box::pin(lookup).await {
-                Err(error)
-                    if matches!(
-                        get_error_code(&error),
-                        Some(ErrorCode::NoSuchKey | ErrorCode::NoSuchBucket)
-                    ) =>
-                {
-                    None
-                }
-                result => Some(result?),
-            };
+            history.set_current_record(Box::pin(self.fetch_record(name, &key)).await?);
         }
         let hold_id = job.reader.interval.generations[0].plan.hold_id;
         let (condition, mutation) = match history.plan_undo(&UndoOptions {
@@ -166,9 +191,7 @@ impl UndoJob<'_> {
             let Some(&creation_token) = self.creation_tokens.get(&name[..]) else { return Ok(()) };
             match job.write_key(creation_token, target, mutation).await {
                 Err(error) if get_error_code(&error) == Some(ErrorCode::PreconditionFailed) => {
-                    print_notice(format_args!("Left {key:?} in bucket {name}: {error}"));
-                    job.add_count(|counts| &mut counts.conflict_count);
-                    return Ok(());
+                    return Box::pin(self.report_refusal(name, &key, condition, error)).await;
                 }
                 result => result?,
             };

@@ -88,6 +88,8 @@ struct Counts {
     newer_count: u64,
     /// Left because another client wrote them during the restore.
     conflict_count: u64,
+    /// Left because their put would undo a relocation.
+    refused_count: u64,
 }
 
 struct RestoreJob<'a> {
@@ -146,7 +148,14 @@ pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Resu
             .await
     };
     result.await.inspect_err(|_| job.report_interruption())?;
-    job.print_summary(is_source)
+    job.print_summary(is_source)?;
+    let refused_count = job.counts.borrow().refused_count;
+    if refused_count > 0 {
+        let message =
+            format!("{refused_count} keys are not restored, because their puts would undo a relocation");
+        return Err(Error::new(ErrorCode::PreconditionFailed, message).into());
+    }
+    Ok(())
 }
 
 fn validate_arguments(arguments: &RestoreArguments) -> Result<(), Error> {
@@ -278,6 +287,7 @@ impl RestoreJob<'_> {
             unselected_count,
             newer_count,
             conflict_count,
+            ..
         } = counts;
         let [restored, deleted] =
             if is_dry_run { ["Would restore", "delete"] } else { ["Restored", "deleted"] };

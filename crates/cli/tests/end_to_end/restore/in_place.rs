@@ -3,6 +3,7 @@
 use super::*;
 use crate::http::merge_fields;
 use crate::process::send_signal;
+use crate::recovery::{recover_every_shard, wipe_two_zones};
 
 const KEY_COUNT: u64 = 300;
 
@@ -171,4 +172,79 @@ fn replace_no_write_that_arrives_during_a_restore() {
         [written_keys.len(), keys.len() - written_keys.len()]
     );
     assert!(written_keys.iter().all(|key| get_volume(&client, "photos", key) == Some(2)));
+}
+
+#[test]
+fn follow_the_relocation_of_a_later_version_and_fail_for_a_key_that_cannot_be_restored() {
+    let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, location) = (cluster.connect_http(0), directory.path().display());
+    run_line(&cluster, "bucket create history --versioning").expect_success();
+    for key in ["appended", "copied", "relocated"] {
+        put_volume(&client, "history", key, 1);
+    }
+    run_line(&cluster, &format!("backup {location}")).expect_success();
+    let relocate_key = |key| {
+        let revision = client.get_object("history", key).expect_success()["revision"].clone();
+        let relocation = json!({"if_revision": revision, "locations": build_locations(3)});
+        client.call_on_key("relocate_object", "history", key, relocation).expect_success();
+    };
+    let appended_locations = json!([build_locations(1)[0], build_locations(2)[0]]);
+    for (key, locations) in [("appended", appended_locations), ("copied", build_locations(1))] {
+        client.put_object("history", key, json!({"locations": locations})).expect_version();
+        relocate_key(key);
+    }
+    let restore = format!("restore {location} --bucket history");
+    run_line(&cluster, &restore).expect_failure(4, "Cannot restore \"appended\"");
+    let record = client.get_object("history", "copied").expect_success();
+    assert_eq!([&record["metadata"], &record["locations"]], [&json!({"origin": "1"}), &build_locations(3)]);
+    assert_eq!(get_volume(&client, "history", "appended"), Some(3));
+
+    // Without the hold, only a lookup finds this relocation.
+    relocate_key("relocated");
+    let hold_id = run_line(&cluster, "admin holds list").expect_json()["holds"][0]["hold_id"].clone();
+    run_line(&cluster, &format!("admin holds release {hold_id} --accept-data-loss")).expect_success();
+    wait_until(|| {
+        let output = run_line(&cluster, &format!("{restore} --prefix relocated --assume-bytes-exist"));
+        if !output.stderr.contains("Looking up every key") {
+            return Err(format!("{output:?}"));
+        }
+        assert_eq!(output.expect_json()["unchanged_count"], 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn restore_into_buckets_whose_deletion_a_recovery_has_lost() {
+    let (mut cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, location) = (cluster.connect_http(1), directory.path().display());
+    let run_lines = |cluster: &DevCluster, lines: &[&str]| {
+        lines.iter().for_each(|line| drop(run_line(cluster, line).expect_success()))
+    };
+    let backup = format!("backup {location}");
+    run_lines(&cluster, &["bucket create deleted", "bucket create recreated", &backup]);
+    cluster.wait_until_replicated();
+    run_lines(&cluster, &["admin verify"]);
+
+    cluster.kill_node(0);
+    wait_until(|| {
+        let status = run_line(&cluster, "status").expect_json();
+        let mut groups = get_array(&status["shards"]).iter().chain([&status["controller"]]);
+        groups.all(|group| group["leader"].as_u64() > Some(1)).then_some(()).ok_or(status.to_string())
+    });
+    run_lines(&cluster, &["bucket delete recreated", "bucket create recreated"]);
+    let buckets = ["deleted", "recreated"];
+    buckets.into_iter().for_each(|bucket| _ = put_volume(&client, bucket, "key", 1));
+    let as_of = mark_time();
+    run_lines(&cluster, &[&backup, "delete deleted key", "bucket delete deleted", &backup]);
+    wipe_two_zones(&mut cluster);
+    cluster.restart_node(0);
+    recover_every_shard(&cluster);
+    cluster.wait_until_replicated();
+
+    let client = cluster.connect_http(0);
+    run_lines(&cluster, &["bucket get deleted"]);
+    assert_eq!(buckets.map(|bucket| get_volume(&client, bucket, "key")), [None; 2]);
+    let summary = run_line(&cluster, &format!("restore {location} --as-of {as_of}")).expect_json();
+    assert_eq!(summary["restored_count"], 2);
+    assert_eq!(buckets.map(|bucket| get_volume(&client, bucket, "key")), [Some(1); 2]);
 }
