@@ -85,9 +85,6 @@ pub struct ClusterArguments {
     /// Enable TLS with new credentials
     #[arg(long, conflicts_with = "credentials")]
     pub tls: bool,
-    /// With TLS, the clients send no datagrams
-    #[arg(long)]
-    pub tcp_only: bool,
     #[command(flatten)]
     pub proxy: ProxyArguments,
 }

@@ -184,11 +184,6 @@ impl ClientCore {
         self.router.core_context.window.estimator.mean.queueing_delay
     }
 
-    /// Returns the recent mean time from a request to its answer.
-    pub(crate) fn get_mean_latency(&self) -> Duration {
-        self.router.core_context.window.estimator.mean.latency
-    }
-
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.router.core_context.effects.pop_front()
     }

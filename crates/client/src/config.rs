@@ -19,8 +19,6 @@ pub struct ClientConfig {
     pub cluster_id: Option<Arc<OnceLock<ClusterId>>>,
     /// For the clients of a node or a proxy: stops an operation on an object, or a listing, whose receiver is dropped.
     pub cancels_abandoned_operations: bool,
-    /// With TLS, small requests to nodes use datagrams where those pass. Without it, the client opens no UDP socket.
-    pub uses_datagrams: bool,
     /// For benchmarks: the zone of this client.
     pub zone: Option<String>,
     /// For benchmarks: the delay added to requests for nodes outside `zone`.
@@ -36,7 +34,6 @@ impl ClientConfig {
             tls: None,
             cluster_id: None,
             cancels_abandoned_operations: false,
-            uses_datagrams: true,
             zone: None,
             zone_round_trip: Duration::ZERO,
         }

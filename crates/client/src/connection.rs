@@ -1,7 +1,6 @@
 //! The connection to one node: its dial, its socket, and the requests that wait to be written.
 
 use std::collections::VecDeque;
-use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
@@ -11,14 +10,13 @@ use tokio::task::JoinHandle;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 use zonemeta_protocol::{
     ClusterId, Error, ErrorCode, Feature, Hello, MonotonicTime, NodeId, Rejection, Request, RequestBody,
-    Response, codec,
+    Response,
 };
 use zonemeta_transport::{
-    DatagramOutbox, DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, demote_address,
-    dial_frame_socket, encode_frame, find_cached_addresses,
+    DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, demote_address, dial_frame_socket,
+    encode_frame, find_cached_addresses,
 };
 
-use crate::datagram_policy::DatagramPolicy;
 use crate::effects::Disconnect;
 use crate::identification::identify_seed;
 use crate::keys::PING_REQUEST_ID;
@@ -45,8 +43,6 @@ pub(crate) struct ConnectionSettings {
     /// Added to every request.
     pub delay: Duration,
     pub queue_capacity_bytes: usize,
-    /// See [`DialOptions::datagram_token`].
-    pub datagram_token: Option<u64>,
 }
 
 /// A task of its own keeps the handshake's computation off the driver. Dropping it aborts the task.
@@ -87,9 +83,6 @@ pub(crate) struct Connection {
     requires_node_id: bool,
     /// The requests that the node is too old for, until the next [`Connection::poll_socket`].
     refused_request_ids: Vec<u64>,
-    datagram_policy: DatagramPolicy,
-    /// Whether the owner has a timer for [`Connection::get_silence_start`], which only moves forward.
-    pub has_fallback_timer: bool,
 }
 
 /// Whether `body` inspects or changes the node that receives it. No reply names its sender.
@@ -121,8 +114,6 @@ impl Connection {
             expires_at: None,
             requires_node_id: false,
             refused_request_ids: Vec::new(),
-            datagram_policy: DatagramPolicy::default(),
-            has_fallback_timer: false,
             waker,
             pacer: RequestPacer::default(),
             output: Vec::new(),
@@ -177,7 +168,6 @@ impl Connection {
             return Err(Disconnect::Lost);
         }
         encode_frame(request, &mut self.output);
-        self.datagram_policy.record_request();
         let size_bytes = self.output.len() - start;
         // A ping decides whether the node is suspect, so it never waits.
         let pacing_delay = self.pacer.compute_delay(
@@ -185,7 +175,6 @@ impl Connection {
             request,
             is_concurrent && request.id != PING_REQUEST_ID,
             min_interval_ms,
-            self.socket.as_ref().map(|socket| &socket.frames),
         );
         let write_time = now + pacing_delay + self.delay;
         let Some(batch) = self.batches.back_mut().filter(|batch| batch.write_time >= now + self.delay) else {
@@ -205,7 +194,7 @@ impl Connection {
         remaining_bytes: &mut usize,
         mut handle_response: impl FnMut(Response),
     ) -> Result<(), Disconnect> {
-        let (context, was_dialing) = (&mut Context::from_waker(&self.waker), self.dial.is_some());
+        let context = &mut Context::from_waker(&self.waker);
         if let Some(Dial(task)) = &mut self.dial
             && let Poll::Ready(result) = Pin::new(task).poll(context)
         {
@@ -226,94 +215,28 @@ impl Connection {
             (self.dial, self.socket) = (None, Some(socket));
         }
         let Some(socket) = &mut self.socket else { return Ok(()) };
-        let mut is_idle = false;
-        let mut handle_response = |response| {
-            self.pacer.record_response(&response);
-            is_idle = self.datagram_policy.record_response();
-            handle_response(response);
-        };
         for id in self.refused_request_ids.drain(..) {
             let message = format!(
                 "the node's wire_version is {}; this request requires {}",
                 socket.frames.remote_hello.wire_version,
                 Feature::TaggedMessages.get_min_version()
             );
-            handle_response(Response::new(id, Err(Rejection::InvalidArgument(message))));
-        }
-        let result = socket.read_responses(now, context, buffers, remaining_bytes, handle_response);
-        result.map_err(|_| Disconnect::Lost)?;
-        if let Some(channel) = socket.frames.get_datagram_channel().filter(|_| is_idle) {
-            channel.discard_unacknowledged_frames();
-        }
-        // Due requests that did not wait for the dial have a timer, and may then use a datagram.
-        if was_dialing {
-            self.write_due_requests(now, buffers, None)
-        } else {
-            self.write_frames(now, buffers)
-        }
-    }
-
-    pub fn receive_datagram(
-        &mut self,
-        now: MonotonicTime,
-        source: SocketAddr,
-        datagram: &mut [u8],
-        buffers: &mut SocketBuffers,
-        mut handle_response: impl FnMut(Response),
-    ) -> Result<(), Disconnect> {
-        let Some(Socket { frames, .. }) = &mut self.socket else { return Ok(()) };
-        if frames.receive_datagram(source, datagram, &mut DatagramOutbox::default()) {
-            self.datagram_policy.record_received_datagram(now);
-        }
-        while frames.has_datagram_frames() {
-            let payload = frames.take_frame().ok().flatten();
-            let response =
-                payload.and_then(|payload| codec::decode_message(payload).ok()).ok_or(Disconnect::Lost)?;
+            let response = Response::new(id, Err(Rejection::InvalidArgument(message)));
             self.pacer.record_response(&response);
-            self.datagram_policy.record_response();
             handle_response(response);
         }
-        self.write_frames(now, buffers)
+        let result = socket.read_responses(now, context, buffers, remaining_bytes, |response| {
+            self.pacer.record_response(&response);
+            handle_response(response);
+        });
+        result.map_err(|_| Disconnect::Lost)?;
+        self.write_due_requests(now, buffers)
     }
 
-    /// Returns the node's address if the connection may use datagrams.
-    pub fn find_datagram_ip(&mut self) -> Option<IpAddr> {
-        let channel = self.socket.as_mut()?.frames.get_datagram_channel()?;
-        channel.find_remote_ip().filter(|_| !self.is_coalescing)
-    }
-
-    /// Returns since when an answer may be lost in a datagram.
-    pub fn get_silence_start(&self) -> Option<MonotonicTime> {
-        self.datagram_policy.get_silence_start()
-    }
-
-    /// Whether datagrams are known to reach the node and to return.
-    pub fn is_path_verified(&mut self) -> bool {
-        let channel = self.socket.as_mut().and_then(|socket| socket.frames.get_datagram_channel());
-        channel.is_some_and(|channel| !channel.needs_probe())
-    }
-
-    /// Has no effect on a connection that has had a probe or a fallback.
-    pub fn skip_probe(&mut self) {
-        let channel = self.socket.as_mut().and_then(|socket| socket.frames.get_datagram_channel());
-        channel
-            .filter(|_| !self.datagram_policy.has_paused())
-            .into_iter()
-            .for_each(|channel| channel.skip_probe());
-    }
-
-    /// Repeats over the connection whatever the datagrams may have lost, in both directions.
-    pub fn fall_back(&mut self, now: MonotonicTime, buffers: &mut SocketBuffers) -> Result<(), Disconnect> {
-        self.socket.iter_mut().for_each(|socket| socket.frames.fall_back());
-        self.write_frames(now, buffers)
-    }
-
-    /// With `outbox`, the requests may use a datagram.
     pub fn write_due_requests(
         &mut self,
         now: MonotonicTime,
         buffers: &mut SocketBuffers,
-        outbox: Option<&mut DatagramOutbox>,
     ) -> Result<(), Disconnect> {
         let Some(socket) = &mut self.socket else { return Ok(()) };
         let due_batches = std::iter::from_fn(|| self.batches.pop_front_if(|batch| batch.write_time <= now));
@@ -329,25 +252,6 @@ impl Connection {
         self.output.drain(..size_bytes);
         if self.output.is_empty() {
             self.output.shrink_to(RETAINED_BUFFER_BYTES);
-        }
-        if let Some(outbox) = outbox.filter(|_| size_bytes > 0)
-            && let Some(channel) = socket.frames.get_datagram_channel()
-            && self.datagram_policy.may_send(now, channel.needs_probe())
-        {
-            if channel.needs_probe() {
-                channel.send_probe(outbox);
-                self.datagram_policy.record_probe(now);
-            } else if socket.frames.send_datagram(outbox) {
-                self.datagram_policy.record_sent_datagram(now);
-            }
-        }
-        self.write_frames(now, buffers)
-    }
-
-    fn write_frames(&mut self, now: MonotonicTime, buffers: &mut SocketBuffers) -> Result<(), Disconnect> {
-        let Some(socket) = &mut self.socket else { return Ok(()) };
-        if socket.frames.has_fallback() {
-            self.datagram_policy.record_fallback(now);
         }
         socket.write_frames(&mut Context::from_waker(&self.waker), buffers).map_err(|_| Disconnect::Lost)
     }
@@ -377,7 +281,6 @@ async fn dial_node(settings: ConnectionSettings) -> Result<FrameSocket, Disconne
         Some(_) => {}
     }
     let hello = Hello::new(settings.cluster_id.get().copied(), None);
-    let options = DialOptions { datagram_token: settings.datagram_token, ..options };
     let result = dial_frame_socket(&settings.address, &hello, &options).await.and_then(|socket| {
         // A joining node has no cluster, and rejects every request on this connection.
         let Some(remote) = socket.remote_hello.cluster_id else { return Ok(socket) };

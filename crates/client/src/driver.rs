@@ -16,10 +16,10 @@ use crate::clock::read_clocks;
 use crate::config::{ClientConfig, Completion};
 use crate::connection::ConnectionSettings;
 use crate::connections::Connections;
-use crate::effects::{ConnectionId, Disconnect, Effect, OperationId};
+use crate::effects::{ConnectionId, Effect, OperationId};
 use crate::forwarding::{ForwardedRequest, ReplySink};
 use crate::keys::OperationKey;
-use crate::options::{AttemptCounts, Options, RetryPolicy};
+use crate::options::{AttemptCounts, Options};
 use crate::prefetch::{PrefetchingMap, prefetch_value};
 use crate::routing::prefetch::PREFETCH_COUNT;
 use crate::traffic::TrafficCounter;
@@ -29,8 +29,6 @@ use crate::wakeup_timer::WakeupTimer;
 const MAX_BATCH_LENGTH: usize = 4096;
 /// Likewise, the reads of sockets. It exceeds the connections to the largest cluster.
 const MAX_READ_COUNT: usize = 2048;
-/// Each reads 32 datagrams. Together they exceed what the socket holds.
-const MAX_DATAGRAM_READ_COUNT: usize = 256;
 /// A record grows up to 80 times when it is decoded, so its recipient runs before more than this is delivered.
 const MAX_DELIVERED_BYTES: usize = 8 << 20;
 const CANCELLATION_INTERVAL: Duration = Duration::from_millis(100);
@@ -93,7 +91,6 @@ pub(crate) struct Driver {
     submissions: mpsc::UnboundedReceiver<Submission>,
     submission_batch: Vec<Submission>,
     responses: Vec<Response>,
-    datagram_responses: Vec<(ConnectionId, Result<Response, Disconnect>)>,
     /// Has the keys of the core's operations, because it sees the same insertions and removals in the same order.
     recipients: PrefetchingMap<OperationKey, Recipient>,
     core_timer: WakeupTimer,
@@ -122,7 +119,6 @@ impl Driver {
             submissions,
             submission_batch: Vec::new(),
             responses: Vec::new(),
-            datagram_responses: Vec::new(),
             recipients: PrefetchingMap::default(),
             core_timer: WakeupTimer::new_coarse(),
             write_timer: match config.zone_round_trip.is_zero() {
@@ -149,8 +145,6 @@ impl Driver {
         }
         // Responses that have arrived precede the timeouts of their requests.
         self.read_responses(now);
-        self.read_datagrams(now);
-        self.connections.run_fallback_timers(now, &mut self.core);
         self.core.handle_timers(now);
         self.cancel_abandoned_operations(now);
         self.apply_effects(now);
@@ -164,9 +158,7 @@ impl Driver {
         if !is_open && self.recipients.is_empty() {
             return Poll::Ready(());
         }
-        let deadline =
-            self.core.get_deadline().into_iter().chain(self.connections.get_fallback_time(&self.core)).min();
-        self.core_timer.request_wakeup(now.monotonic, deadline, context);
+        self.core_timer.request_wakeup(now.monotonic, self.core.get_deadline(), context);
         self.write_timer.request_wakeup(now.monotonic, self.connections.get_write_time(), context);
         Poll::Pending
     }
@@ -207,9 +199,6 @@ impl Driver {
         options: Options,
         recipient: Recipient,
     ) {
-        if options.retry == RetryPolicy::Immediate {
-            self.connections.avoid_datagrams(now.monotonic + options.timeout);
-        }
         let OperationId(id) =
             self.core.start_operation(now, operation, options, matches!(recipient, Recipient::Caller(..)));
         assert_eq!(
@@ -238,25 +227,6 @@ impl Driver {
         self.waker.wake_by_ref();
     }
 
-    fn read_datagrams(&mut self, now: Now) {
-        let mut responses = std::mem::take(&mut self.datagram_responses);
-        let is_drained = (0..MAX_DATAGRAM_READ_COUNT).any(|_| {
-            let has_batch = self.connections.receive_datagrams(now, &self.waker, &mut responses);
-            for (id, response) in responses.drain(..) {
-                match response {
-                    Ok(response) => self.core.handle_response(now, id, response),
-                    Err(disconnect) => self.connections.end_connection(now, &mut self.core, id, disconnect),
-                }
-                self.apply_effects(now);
-            }
-            !has_batch
-        });
-        self.datagram_responses = responses;
-        if !is_drained {
-            self.waker.wake_by_ref();
-        }
-    }
-
     fn handle_responses(&mut self, now: Now, connection: ConnectionId) {
         let mut buffer = std::mem::take(&mut self.responses);
         let mut responses = buffer.drain(..);
@@ -275,7 +245,7 @@ impl Driver {
     /// All requests for one connection share a write. A failed write causes further effects.
     fn write_requests(&mut self, now: Now) {
         while self.connections.get_write_time().is_some_and(|time| time <= now.monotonic) {
-            self.connections.write_due_requests(now, &mut self.core, self.recipients.len());
+            self.connections.write_due_requests(now, &mut self.core);
             self.apply_effects(now);
         }
     }
@@ -324,7 +294,6 @@ impl Driver {
             seed_endpoints: self.seed_endpoints.clone(),
             tls: self.config.tls.clone(),
             delay: if is_remote { self.config.zone_round_trip } else { Default::default() },
-            datagram_token: self.config.uses_datagrams.then_some(connection.0),
             queue_capacity_bytes: self.config.core.max_outstanding_bytes,
         };
         self.connections.open_connection(connection, settings);

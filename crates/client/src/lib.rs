@@ -14,8 +14,6 @@ mod clock;
 mod config;
 mod connection;
 mod connections;
-mod datagram_policy;
-mod datagram_socket;
 mod driver;
 mod effects;
 mod errors;

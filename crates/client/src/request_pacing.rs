@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use zonemeta_protocol::{DelayClass, MonotonicTime, Request, Response, WritePacer};
-use zonemeta_transport::FrameSocket;
 
 #[derive(Default)]
 pub(crate) struct RequestPacer {
@@ -20,13 +19,11 @@ impl RequestPacer {
         request: &Request,
         is_concurrent: bool,
         min_interval_ms: u8,
-        socket: Option<&FrameSocket>,
     ) -> Duration {
-        let max_delay_ms = self.max_delay_ms.max(min_interval_ms);
         self.pacer.compute_delay(
             now,
             DelayClass::from_request(request),
-            socket.map_or(max_delay_ms, |socket| socket.scale_max_delay(max_delay_ms)),
+            self.max_delay_ms.max(min_interval_ms),
             request.timeout_ms,
             is_concurrent,
         )

@@ -54,9 +54,7 @@ impl Socket {
         context: &mut Context,
         buffers: &mut SocketBuffers,
     ) -> Result<(), TransportError> {
-        if self.frames.has_fallback()
-            || (!self.frames.is_write_blocked() && self.frames.count_queued_bytes() > 0)
-        {
+        if !self.frames.is_write_blocked() && self.frames.count_queued_bytes() > 0 {
             self.frames.write_frames(buffers)?;
         }
         while self.frames.is_write_blocked()

@@ -11,7 +11,6 @@ use zonemeta_transport::TlsContext;
 use crate::NodeConfig;
 use crate::monitoring::log_limiter::LogLimiter;
 use crate::monitoring::metrics::Metrics;
-use crate::network::datagram_sockets::DatagramSocket;
 use crate::threads::inbox::Inbox;
 
 /// Lasts as long as the process.
@@ -52,8 +51,6 @@ pub(crate) struct Host {
     pub assignment: Arc<WorkerAssignment>,
     /// By worker index.
     pub inboxes: Vec<Inbox>,
-    /// Likewise, or empty if clients use only their connections.
-    pub datagram_sockets: Vec<DatagramSocket>,
 }
 
 impl Host {
@@ -67,7 +64,6 @@ impl Host {
             cluster_id,
             assignment,
             inboxes: (0..worker_count).map(|_| Inbox::new()).collect::<Result<_, _>>()?,
-            datagram_sockets: Vec::new(),
             process,
         })
     }

@@ -68,8 +68,6 @@ pub struct DialOptions {
     pub handshake_timeout: Duration,
     /// `TCP_USER_TIMEOUT`: the connection fails when sent data stays unacknowledged for this long.
     pub user_timeout: Duration,
-    /// For a client's [`dial_frame_socket`] with TLS: lets the node send datagrams, which name the connection by this token.
-    pub datagram_token: Option<u64>,
 }
 
 impl Default for DialOptions {
@@ -79,7 +77,6 @@ impl Default for DialOptions {
             connect_timeout: Duration::from_secs(1),
             handshake_timeout: HANDSHAKE_TIMEOUT,
             user_timeout: USER_TIMEOUT,
-            datagram_token: None,
         }
     }
 }
@@ -95,12 +92,11 @@ struct Handshake {
     socket: Socket,
     buffer: FrameBuffer,
     remote_hello: Hello,
-    remote_datagram_token: Option<u64>,
 }
 
 /// Connects to the node at `address`, a `host:port`. With TLS, the remote certificate must be a node's.
 pub async fn dial(address: &str, hello: &Hello, options: &DialOptions) -> Result<Connection, TransportError> {
-    run_dialing_handshake(address, hello, None, options).await.map(Handshake::into_connection)
+    run_dialing_handshake(address, hello, options).await.map(Handshake::into_connection)
 }
 
 /// Like [`dial`], but the result is not bound to the runtime.
@@ -109,10 +105,7 @@ pub async fn dial_frame_socket(
     hello: &Hello,
     options: &DialOptions,
 ) -> Result<FrameSocket, TransportError> {
-    let token = options.datagram_token.filter(|_| options.tls.is_some());
-    let mut socket = run_dialing_handshake(address, hello, token, options).await?.into_frame_socket()?;
-    token.inspect(|&token| socket.open_datagram_channel(token));
-    Ok(socket)
+    run_dialing_handshake(address, hello, options).await?.into_frame_socket()
 }
 
 /// Runs the listening side's handshakes, in bounded time.
@@ -146,11 +139,10 @@ pub async fn dial_stream(address: &str, options: &DialOptions) -> Result<Stream,
 async fn run_dialing_handshake(
     address: &str,
     hello: &Hello,
-    datagram_token: Option<u64>,
     options: &DialOptions,
 ) -> Result<Handshake, TransportError> {
     let (socket, socket_address) = dial_socket(address, options).await?;
-    let exchange = exchange_hellos(socket, hello, datagram_token, MAX_RESPONSE_BYTES);
+    let exchange = exchange_hellos(socket, hello, MAX_RESPONSE_BYTES);
     let handshake = run_with_timeout("the handshake", options.handshake_timeout, exchange).await?;
     record_handshake(socket_address);
     Ok(handshake)
@@ -183,12 +175,8 @@ async fn run_accepting_handshake(
     tls: Option<&TlsContext>,
 ) -> Result<Handshake, TransportError> {
     let socket = authenticate_accepted_socket(socket, tls).await?;
-    run_with_timeout(
-        "the handshake",
-        HANDSHAKE_TIMEOUT,
-        exchange_hellos(socket, hello, None, MAX_REQUEST_BYTES),
-    )
-    .await
+    run_with_timeout("the handshake", HANDSHAKE_TIMEOUT, exchange_hellos(socket, hello, MAX_REQUEST_BYTES))
+        .await
 }
 
 async fn authenticate_accepted_socket(
@@ -278,10 +266,7 @@ impl Handshake {
                 }
             },
         };
-        let mut socket =
-            FrameSocket::new(socket.into_std()?, tls, self.buffer, self.remote_hello, remote_role)?;
-        socket.remote_datagram_token = self.remote_datagram_token;
-        Ok(socket)
+        FrameSocket::new(socket.into_std()?, tls, self.buffer, self.remote_hello, remote_role)
     }
 }
 
@@ -323,45 +308,38 @@ pub(crate) fn set_user_timeout(socket: impl AsFd, user_timeout: Duration) -> io:
     Ok(sockopt::set_tcp_user_timeout(socket, u32::try_from(user_timeout.as_millis()).unwrap_or(u32::MAX))?)
 }
 
-/// The datagram token follows the `Hello` in its frame, where an earlier release ignores it.
-type ExtendedHello = (Hello, Option<u64>);
-
 async fn exchange_hellos(
     mut socket: Socket,
     hello: &Hello,
-    datagram_token: Option<u64>,
     max_frame_bytes: usize,
 ) -> Result<Handshake, TransportError> {
-    let local = &(hello.clone(), datagram_token);
-    let ((remote_hello, remote_datagram_token), mut buffer) = match &mut socket {
-        Socket::Tcp(socket) => send_and_read_hello(socket, local).await?,
-        Socket::Tls(stream, _) => send_and_read_hello(stream, local).await?,
+    let (remote_hello, mut buffer) = match &mut socket {
+        Socket::Tcp(socket) => send_and_read_hello(socket, hello).await?,
+        Socket::Tls(stream, _) => send_and_read_hello(stream, hello).await?,
     };
     validate_hello(hello, &remote_hello, socket.get_identity())?;
     buffer.max_frame_bytes = max_frame_bytes;
-    Ok(Handshake { socket, buffer, remote_hello, remote_datagram_token })
+    Ok(Handshake { socket, buffer, remote_hello })
 }
 
 /// Each side sends before it checks, so both can report a mismatch.
 async fn send_and_read_hello(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    hello: &ExtendedHello,
-) -> Result<(ExtendedHello, FrameBuffer), TransportError> {
+    hello: &Hello,
+) -> Result<(Hello, FrameBuffer), TransportError> {
     send_hello(&mut stream, hello).await?;
     let mut reader = FrameReader::new(stream, MAX_HELLO_BYTES);
     Ok((read_hello(&mut reader).await?, reader.buffer))
 }
 
-async fn send_hello(stream: &mut (impl AsyncWrite + Unpin), hello: &ExtendedHello) -> io::Result<()> {
+async fn send_hello(stream: &mut (impl AsyncWrite + Unpin), hello: &Hello) -> io::Result<()> {
     let mut frame = Vec::new();
     encode_frame(hello, &mut frame);
     stream.write_all(&frame).await?;
     stream.flush().await
 }
 
-async fn read_hello(
-    reader: &mut FrameReader<impl AsyncRead + Unpin>,
-) -> Result<ExtendedHello, TransportError> {
+async fn read_hello(reader: &mut FrameReader<impl AsyncRead + Unpin>) -> Result<Hello, TransportError> {
     let payload = reader.read_frame().await.map_err(|error| match error {
         TransportError::FrameTooLarge { size_bytes, .. }
             if TLS_RECORD_PREFIXES.contains(&(size_bytes as u16)) =>
@@ -372,9 +350,7 @@ async fn read_hello(
     })?;
     let version = codec::decode_prefix::<u32>(payload)?.0;
     match codec::decode_prefix(payload) {
-        Ok((hello, rest)) if version >= *SUPPORTED_VERSIONS.start() => {
-            Ok((hello, codec::decode_prefix(rest).ok().and_then(|(token, _)| token)))
-        }
+        Ok((hello, _)) if version >= *SUPPORTED_VERSIONS.start() => Ok(hello),
         Err(error) if SUPPORTED_VERSIONS.contains(&version) => Err(error.into()),
         _ => Err(TransportError::WireVersion(format!("{version}; expected {SUPPORTED_VERSIONS:?}"))),
     }

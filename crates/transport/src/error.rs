@@ -18,8 +18,6 @@ pub enum TransportError {
     FrameTooLarge { size_bytes: usize, max_frame_bytes: usize },
     #[error(transparent)]
     Malformed(#[from] DecodeError),
-    #[error("a control frame or a datagram is malformed")]
-    InvalidControlFrame,
     #[error("the remote wire_version is {0}")]
     WireVersion(String),
     #[error("the remote cluster_id is {remote}; expected {local}")]

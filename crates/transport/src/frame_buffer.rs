@@ -3,15 +3,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::{DatagramChannel, FRAME_HEADER_BYTES, TransportError};
+use crate::{FRAME_HEADER_BYTES, TransportError};
 
 /// A buffer grows beyond this size only for one large frame.
 pub(crate) const RETAINED_BUFFER_BYTES: usize = 128 << 10;
 /// Covers a whole frame, so that a sender cannot hold the buffer by sending one byte at a time.
 pub(crate) const PARTIAL_FRAME_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// The end of a control frame's header, after two bytes of length. No other frame is that long.
-const CONTROL_SUFFIX: [u8; 2] = [0, 0x80];
 
 pub(crate) struct FrameBuffer {
     pub max_frame_bytes: usize,
@@ -53,35 +50,4 @@ impl FrameBuffer {
             self.bytes.shrink_to(RETAINED_BUFFER_BYTES);
         }
     }
-}
-
-/// Appends a frame for the remote [`DatagramChannel`]. Its payload is the concatenation of `parts`.
-pub(crate) fn append_control_frame(output: &mut Vec<u8>, parts: &[&[u8]]) {
-    let size_bytes: usize = parts.iter().map(|part| part.len()).sum();
-    output.extend([(size_bytes as u16).to_le_bytes(), CONTROL_SUFFIX].as_flattened());
-    parts.iter().for_each(|part| output.extend_from_slice(part));
-}
-
-/// Returns the payload of the next frame from `channel` or from the connection's `input`. It passes control frames to
-/// `channel`, which may answer in `output`.
-#[inline]
-pub(crate) fn take_next_frame<'a>(
-    input: &'a mut FrameBuffer,
-    channel: &'a mut DatagramChannel,
-    output: &mut Vec<u8>,
-) -> Result<Option<&'a [u8]>, TransportError> {
-    if !channel.input.is_empty() {
-        // A datagram has only whole frames.
-        return channel.input.take_frame()?.ok_or(TransportError::InvalidControlFrame).map(Some);
-    }
-    while let Some((&[low, high, suffix @ ..], rest)) =
-        input.bytes[input.consumed_bytes..].split_first_chunk::<FRAME_HEADER_BYTES>()
-        && suffix == CONTROL_SUFFIX
-    {
-        let Some(payload) = rest.get(..u16::from_le_bytes([low, high]).into()) else { return Ok(None) };
-        // The new frames of a fallback stay in the buffer.
-        input.consumed_bytes +=
-            FRAME_HEADER_BYTES + payload.len() - channel.handle_control_frame(payload, output)?;
-    }
-    Ok(input.take_frame()?.inspect(|_| channel.record_connection_frame()))
 }

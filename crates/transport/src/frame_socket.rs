@@ -1,14 +1,14 @@
 //! A framed connection that never blocks, for an event loop.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use zonemeta_protocol::{Hello, MAX_CONGESTED_CLIENT_DELAY, MonotonicTime};
+use zonemeta_protocol::{Hello, MonotonicTime};
 
-use crate::frame_buffer::{FrameBuffer, PARTIAL_FRAME_TIMEOUT, RETAINED_BUFFER_BYTES, take_next_frame};
-use crate::{DatagramChannel, DatagramOutbox, Role, TransportError};
+use crate::frame_buffer::{FrameBuffer, PARTIAL_FRAME_TIMEOUT, RETAINED_BUFFER_BYTES};
+use crate::{Role, TransportError};
 
 /// The most that one system call transfers.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -40,11 +40,6 @@ pub struct FrameSocket {
     /// TLS records that the kernel has not accepted.
     blocked_records: Vec<u8>,
     is_write_blocked: bool,
-    /// From the `Hello` of a client that accepts datagrams.
-    pub(crate) remote_datagram_token: Option<u64>,
-    datagrams: Option<Box<DatagramChannel>>,
-    /// Whether `output` has a fallback, which no datagram may carry and which should not wait.
-    has_fallback: bool,
 }
 
 impl AsFd for FrameSocket {
@@ -77,84 +72,7 @@ impl FrameSocket {
             written_bytes: 0,
             blocked_records: Vec::new(),
             is_write_blocked: false,
-            remote_datagram_token: None,
-            datagrams: None,
-            has_fallback: false,
         })
-    }
-
-    /// Does nothing without TLS.
-    pub(crate) fn open_datagram_channel(&mut self, local_token: u64) {
-        let session = self.tls.as_deref().zip(self.socket.peer_addr().ok());
-        self.datagrams = session
-            .and_then(|(tls, address)| DatagramChannel::from_tls(tls, local_token, address))
-            .map(Box::new);
-    }
-
-    /// For a node, at most once. If the client accepts datagrams, the first response tells it where to send them.
-    pub fn offer_datagrams(&mut self, local_token: u64, socket_index: u8) {
-        let Some(client_token) = self.remote_datagram_token.take() else { return };
-        self.open_datagram_channel(local_token);
-        if let Some(channel) = &mut self.datagrams {
-            channel.send_offer(client_token, socket_index, &mut self.output);
-        }
-    }
-
-    /// Returns the `max_delay` of [`zonemeta_protocol::WritePacer`] for this connection. A datagram costs the processor half
-    /// as much as a TCP segment, so sharing it is worth half the wait. A congested network charges both the same.
-    #[inline]
-    pub fn scale_max_delay(&self, max_delay_ms: u8) -> u8 {
-        let is_cheap = u128::from(max_delay_ms) < MAX_CONGESTED_CLIENT_DELAY.as_millis()
-            && self.datagrams.as_ref().is_some_and(|channel| !channel.needs_probe());
-        if is_cheap { max_delay_ms / 2 } else { max_delay_ms }
-    }
-
-    pub fn get_datagram_channel(&mut self) -> Option<&mut DatagramChannel> {
-        self.datagrams.as_deref_mut()
-    }
-
-    /// Returns whether `datagram` has added frames for [`FrameSocket::take_frame`]. It may put an answer into `outbox`.
-    pub fn receive_datagram(
-        &mut self,
-        source: SocketAddr,
-        datagram: &mut [u8],
-        outbox: &mut DatagramOutbox,
-    ) -> bool {
-        let Some(channel) = &mut self.datagrams else { return false };
-        let queued_bytes = self.output.len();
-        let has_frames = channel.receive_datagram(source, datagram, outbox, &mut self.output);
-        self.has_fallback |= self.output.len() > queued_bytes;
-        has_frames
-    }
-
-    /// These come first in [`FrameSocket::take_frame`].
-    #[inline]
-    pub fn has_datagram_frames(&self) -> bool {
-        self.datagrams.as_ref().is_some_and(|channel| !channel.input.is_empty())
-    }
-
-    /// Moves all queued frames into one datagram. Returns false if they need [`FrameSocket::write_frames`].
-    pub fn send_datagram(&mut self, outbox: &mut DatagramOutbox) -> bool {
-        let is_eligible = !(self.has_fallback || self.is_write_blocked) && self.written_bytes == 0;
-        let is_sent = is_eligible
-            && self.datagrams.as_mut().is_some_and(|channel| channel.send_frames(&self.output, outbox));
-        if is_sent {
-            self.output.clear();
-        }
-        is_sent
-    }
-
-    /// Queues the frames of the unacknowledged datagrams for the connection, and makes the remote end do the same.
-    pub fn fall_back(&mut self) {
-        if let Some(channel) = self.datagrams.as_mut().filter(|channel| channel.is_active()) {
-            channel.fall_back(&mut self.output);
-            self.has_fallback = true;
-        }
-    }
-
-    /// Whether a fallback waits for [`FrameSocket::write_frames`]. Taking a frame or a datagram can queue one.
-    pub fn has_fallback(&self) -> bool {
-        self.has_fallback
     }
 
     pub fn describe_remote_address(&self) -> String {
@@ -212,24 +130,14 @@ impl FrameSocket {
     /// Returns the payload of the next frame, or `None` if no complete frame is buffered.
     #[inline]
     pub fn take_frame(&mut self) -> Result<Option<&[u8]>, TransportError> {
-        let queued_bytes = self.output.len();
-        let is_from_datagram = self.has_datagram_frames();
-        let frame = match &mut self.datagrams {
-            Some(channel) => take_next_frame(&mut self.input, channel, &mut self.output)?,
-            None => self.input.take_frame()?,
-        };
-        self.has_fallback |= self.output.len() > queued_bytes;
-        self.partial_frame_since.take_if(|_| frame.is_some() && !is_from_datagram);
-        Ok(frame)
+        Ok(self.input.take_frame()?.inspect(|_| self.partial_frame_since = None))
     }
 
     /// Call this periodically. It frees the buffer of a large frame, and fails if a frame stays incomplete.
     pub fn check_partial_frame(&mut self, now: MonotonicTime) -> Result<(), TransportError> {
         self.input.discard_consumed_bytes();
         let timeout = PARTIAL_FRAME_TIMEOUT;
-        if self.input.is_empty() {
-            self.partial_frame_since = None;
-        } else if now - *self.partial_frame_since.get_or_insert(now) >= timeout {
+        if !self.input.is_empty() && now - *self.partial_frame_since.get_or_insert(now) >= timeout {
             return Err(TransportError::Timeout { stage: "receiving a frame", timeout });
         }
         Ok(())
@@ -251,7 +159,6 @@ impl FrameSocket {
 
     /// Writes until the queue is empty or the kernel's buffer is full.
     pub fn write_frames(&mut self, buffers: &mut SocketBuffers) -> Result<(), TransportError> {
-        self.has_fallback = false;
         let accepted_bytes = write_available(&self.socket, &self.blocked_records)?;
         self.blocked_records.drain(..accepted_bytes);
         if let Some(tls) = &mut self.tls {

@@ -9,7 +9,6 @@
 mod clock;
 mod connection;
 mod connector;
-mod datagrams;
 mod error;
 mod frame_buffer;
 mod frame_reader;
@@ -27,9 +26,6 @@ pub use connection::{
     dial_frame_socket, dial_stream,
 };
 pub use connector::{connect_addresses, demote_address};
-pub use datagrams::{
-    DATAGRAM_MARKER, DatagramChannel, DatagramInbox, DatagramOutbox, enlarge_buffers, find_receiver_token,
-};
 pub use error::TransportError;
 pub use frame_reader::FrameReader;
 pub use frame_socket::{FrameSocket, Received, SocketBuffers};

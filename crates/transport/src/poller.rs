@@ -65,20 +65,8 @@ impl Poller {
 
     /// Closing the socket removes it.
     pub fn add_socket(&self, socket: impl AsFd, token: u64) -> io::Result<()> {
-        self.add_descriptor(
-            socket,
-            token,
-            EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET,
-        )
-    }
-
-    /// Reports only arrivals. A UDP socket would become writable after each datagram.
-    pub fn add_datagram_socket(&self, socket: impl AsFd, token: u64) -> io::Result<()> {
-        self.add_descriptor(socket, token, EventFlags::IN | EventFlags::ET)
-    }
-
-    fn add_descriptor(&self, socket: impl AsFd, token: u64, flags: EventFlags) -> io::Result<()> {
         assert!(token < TIMER_TOKEN, "token {token} is reserved");
+        let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
         Ok(epoll::add(&self.descriptor, socket, EventData::new_u64(token), flags)?)
     }
 

@@ -123,7 +123,7 @@ pub fn run_on_testbed(
             let endpoints =
                 testbed.get_nodes()[..plan.node_count].iter().map(|node| node.address.to_string()).collect();
             let mut config = ClientConfig::new(endpoints);
-            (config.tls, config.uses_datagrams) = (tls, !arguments.tcp_only);
+            config.tls = tls;
             config.zone_round_trip = Duration::from_secs_f64(plan.workload.environment.zone_rtt_ms / 1000.0);
             let mut cluster = Cluster::new(config.clone(), Some(&testbed))?;
             // The nodes of an earlier release create their cluster themselves, and stored images have one.
@@ -150,8 +150,7 @@ pub fn run_on_testbed(
 fn check_descriptor_limit(plan: &RunPlan) -> Result<()> {
     let client_count = scale_quantity(plan.workload.clients.count_per_node, plan.node_count);
     let node_count = (plan.node_count * plan.share.process_count) as u64;
-    // Each client also has one UDP socket.
-    let required_count = client_count * (node_count + 1) + SPARE_DESCRIPTOR_COUNT;
+    let required_count = client_count * node_count + SPARE_DESCRIPTOR_COUNT;
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     ensure!(
         limit >= required_count,

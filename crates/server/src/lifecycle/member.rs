@@ -12,7 +12,6 @@ use crate::lifecycle::termination::Terminator;
 use crate::liveness::heartbeat_codec::HeartbeatCodec;
 use crate::liveness::heartbeat_socket::HeartbeatSocket;
 use crate::liveness::liveness_thread::run_liveness;
-use crate::network::datagram_sockets::open_datagram_sockets;
 use crate::network::handshakes::{accept_connections, start_handshake_thread};
 use crate::system::affinity::{find_worker_cores, pin_thread};
 use crate::system::core_speed::sample_core_speed;
@@ -51,14 +50,7 @@ pub(crate) fn run_member(
     let cluster_id = *process.cluster_id.get_or_init(|| map.get_map().cluster_id);
     process.tls.as_ref().map(|tls| tls.bind_cluster(cluster_id)).transpose()?;
     tracing::info!(%cluster_id, worker_count, "serving as a member of the cluster");
-    let mut host = Host::new(process.clone(), Some(cluster_id), assignment)?;
-    if process.tls.is_some() {
-        match open_datagram_sockets(&sockets.heartbeat_socket, worker_count) {
-            Ok(sockets) => host.datagram_sockets = sockets,
-            Err(error) => tracing::warn!("clients cannot use datagrams, which cost less than TCP: {error}"),
-        }
-    }
-    let host = Arc::new(host);
+    let host = Arc::new(Host::new(process.clone(), Some(cluster_id), assignment)?);
     let terminator = Arc::new(Terminator::new(disk));
 
     let log_queue = Arc::new(WorkQueue::new());

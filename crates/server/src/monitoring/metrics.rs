@@ -25,8 +25,6 @@ pub(crate) struct Metrics {
     pub client_connections: Gauge,
     pub client_received_bytes: Counter,
     pub client_sent_bytes: Counter,
-    pub datagram_requests: Counter,
-    pub datagram_fallbacks: Counter,
     pub peer_received_bytes: Counter,
     pub peer_sent_bytes: Counter,
     pub dropped_peer_frames: Counter,
@@ -177,14 +175,6 @@ impl Metrics {
             http_requests: register_counter("http_requests", "HTTP requests received"),
             client_received_bytes: register_counter("client_received_bytes", "Size of native requests"),
             client_sent_bytes: register_counter("client_sent_bytes", "Size of native responses"),
-            datagram_requests: register_counter(
-                "datagram_requests",
-                "Native requests that arrived in datagrams",
-            ),
-            datagram_fallbacks: register_counter(
-                "datagram_fallbacks",
-                "Retransmissions over TCP after a lost or late datagram",
-            ),
             peer_received_bytes: register_counter("peer_received_bytes", "Size of peer frames received"),
             peer_sent_bytes: register_counter("peer_sent_bytes", "Size of peer frames queued for sending"),
             dropped_peer_frames: register_counter("dropped_peer_frames", "Peer frames that were not queued"),

@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::RangeInclusive;
-use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,15 +11,11 @@ use zonemeta_protocol::{
     MAX_CONGESTED_CLIENT_DELAY, MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request, RequestBody,
     RequestHeader, Response, WritePacer, codec,
 };
-use zonemeta_transport::{
-    DatagramInbox, DatagramOutbox, FrameSocket, Poller, SocketEvent, TransportError, encode_frame,
-    find_receiver_token,
-};
+use zonemeta_transport::{FrameSocket, Poller, SocketEvent, TransportError, encode_frame};
 
 use crate::host::Host;
 use crate::network::frame_batch::{RequestBatch, RequestOrigin, ResponseBatch, is_large_read};
 use crate::network::handshakes::ClientPermit;
-use crate::network::peer_connections::FIRST_PEER_TOKEN;
 use crate::network::socket_set::{Entry, SocketSet};
 use crate::threads::inbox::Inbox;
 
@@ -39,9 +34,6 @@ const SOCKET_WAIT_ROUND_COUNT: usize = 8;
 const MAX_REQUESTS_PER_ROUND: u64 = 8192;
 /// About 50,000 small requests, once decoded. The worker queues or rejects them fairly.
 const MAX_REQUEST_BYTES_PER_ROUND: usize = 16 << 20;
-/// Reading a datagram costs a fraction of its evaluation, so their backlog forms in the worker, and not in the socket.
-const DATAGRAM_READS_PER_ROUND: usize = 32;
-const DATAGRAM_TOKEN: u64 = FIRST_PEER_TOKEN - 1;
 /// Delayed writes are due at multiples of this, so that they share wakeups.
 const WRITE_GRID_NS: u64 = 1_000_000;
 /// The time for which Linux lets an acknowledgement wait for data, less one kernel tick.
@@ -70,9 +62,6 @@ pub(crate) struct ClientConnections {
     router: Router,
     /// Contains each `write_at` with its token, and superseded ones.
     write_deadlines: BinaryHeap<Reverse<(MonotonicTime, u64)>>,
-    has_datagrams: bool,
-    inbox: DatagramInbox,
-    outbox: DatagramOutbox,
 }
 
 /// Sorts one round's requests and responses by worker index.
@@ -91,11 +80,8 @@ struct Router {
 }
 
 impl ClientConnections {
-    pub fn new(host: Arc<Host>, worker_index: usize, poller: &Poller) -> std::io::Result<ClientConnections> {
-        if let Some(datagrams) = host.datagram_sockets.get(worker_index) {
-            poller.add_datagram_socket(&datagrams.socket, DATAGRAM_TOKEN)?;
-        }
-        Ok(ClientConnections {
+    pub fn new(host: Arc<Host>, worker_index: usize) -> ClientConnections {
+        ClientConnections {
             sockets: SocketSet::new(host.process.clone(), RESPONSE_QUEUE_BYTES),
             next_token: worker_index as u64,
             router: Router {
@@ -111,16 +97,10 @@ impl ClientConnections {
                 host,
             },
             write_deadlines: BinaryHeap::new(),
-            has_datagrams: false,
-            inbox: DatagramInbox::default(),
-            outbox: DatagramOutbox::default(),
-        })
+        }
     }
 
-    pub fn add_socket(&mut self, poller: &Poller, mut socket: FrameSocket, permit: ClientPermit) {
-        if let Some(datagrams) = self.router.host.datagram_sockets.get(self.router.worker_index) {
-            socket.offer_datagrams(self.next_token, datagrams.index);
-        }
+    pub fn add_socket(&mut self, poller: &Poller, socket: FrameSocket, permit: ClientPermit) {
         let pacer = WritePacer::default();
         let state = ClientState {
             _permit: permit,
@@ -136,12 +116,11 @@ impl ClientConnections {
     }
 
     pub fn handle_event(&mut self, event: SocketEvent) {
-        self.has_datagrams |= event.token == DATAGRAM_TOKEN;
         self.sockets.handle_event(event);
     }
 
     pub fn has_readable_socket(&self) -> bool {
-        self.has_datagrams || self.sockets.has_readable_socket()
+        self.sockets.has_readable_socket()
     }
 
     pub fn sweep_sockets(&mut self, now: MonotonicTime) {
@@ -154,7 +133,7 @@ impl ClientConnections {
     }
 
     pub fn read_requests(&mut self, now: MonotonicTime) {
-        if !self.has_readable_socket() {
+        if !self.sockets.has_readable_socket() {
             return;
         }
         let router = &mut self.router;
@@ -167,50 +146,8 @@ impl ClientConnections {
                 break;
             }
         }
-        self.read_datagrams(now);
-        self.router.admission_filters.clear();
-        self.router.submit_requests();
-    }
-
-    /// The client repeats over its connection whatever a full buffer or this function drops.
-    fn read_datagrams(&mut self, now: MonotonicTime) {
-        let ClientConnections { sockets, router, inbox, outbox, has_datagrams, .. } = self;
-        let previous_count = router.request_count;
-        for _ in 0..DATAGRAM_READS_PER_ROUND {
-            if !*has_datagrams {
-                break;
-            }
-            *has_datagrams =
-                inbox.receive_datagrams(router.host.datagram_sockets[router.worker_index].socket.as_fd());
-            for (source, datagram) in inbox.iter_datagrams() {
-                let Some(token) = find_receiver_token(datagram) else { continue };
-                sockets.read_entry(token, |client| {
-                    match client.socket.receive_datagram(source, datagram, outbox) {
-                        true => {
-                            // No acknowledgement of TCP waits for these answers.
-                            let read_at = client.state.read_at;
-                            router
-                                .route_requests(now, ConnectionId(token), client)
-                                .map(|()| client.state.read_at = read_at)
-                        }
-                        false => Ok(()),
-                    }
-                });
-            }
-            if router.request_count - previous_count >= MAX_REQUESTS_PER_ROUND {
-                break;
-            }
-        }
-        router.host.get_metrics().datagram_requests.inc_by(router.request_count - previous_count);
-    }
-
-    fn send_datagrams(&mut self) {
-        if let Some(datagrams) = self.router.host.datagram_sockets.get(self.router.worker_index) {
-            self.outbox
-                .send_datagrams(datagrams.socket.as_fd())
-                .into_iter()
-                .for_each(|token| self.sockets.fall_back(token));
-        }
+        router.admission_filters.clear();
+        router.submit_requests();
     }
 
     /// Decodes the requests that other workers have read.
@@ -263,12 +200,8 @@ impl ClientConnections {
             if client.state.read_at.take().is_some_and(|read_at| now - read_at >= DELAYED_ACK_TIMEOUT) {
                 client.socket.resume_delayed_acks();
             }
-            self.sockets.send_frames(token, &mut self.outbox);
-            if self.outbox.is_full() {
-                self.send_datagrams();
-            }
+            self.sockets.write_frames(token);
         }
-        self.send_datagrams();
         while self.sockets.queued_bytes > 2 * WORKER_QUEUE_BYTES {
             self.sockets.close_longest_queue();
         }
@@ -311,7 +244,7 @@ impl ClientConnections {
                 + state.pacer.compute_delay(
                     now,
                     header.delay_class,
-                    socket.scale_max_delay(max_delay_ms),
+                    max_delay_ms,
                     state.timeout_ms,
                     is_more_expected,
                 );

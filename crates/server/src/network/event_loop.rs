@@ -34,11 +34,10 @@ pub(crate) struct EventLoop {
 
 impl EventLoop {
     pub fn new(host: Arc<Host>, worker_index: usize, handshakes: Handle) -> io::Result<EventLoop> {
-        let poller = Poller::new(&host.inboxes[worker_index].waker)?;
         Ok(EventLoop {
+            poller: Poller::new(&host.inboxes[worker_index].waker)?,
             inputs: NetworkInputs::default(),
-            clients: ClientConnections::new(host.clone(), worker_index, &poller)?,
-            poller,
+            clients: ClientConnections::new(host.clone(), worker_index),
             peers: PeerConnections::new(host.clone(), worker_index, handshakes),
             sweep_at: MonotonicTime::default(),
             host,

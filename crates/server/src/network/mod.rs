@@ -2,7 +2,6 @@
 
 pub(crate) mod client_connections;
 pub(crate) mod connection_limit;
-pub(crate) mod datagram_sockets;
 pub(crate) mod event_loop;
 pub(crate) mod frame_batch;
 pub(crate) mod handshakes;

@@ -277,7 +277,6 @@ impl PeerConnections {
                 connect_timeout: extend_timeout(CONNECT_TIMEOUT, &self.view, peer_id),
                 handshake_timeout: extend_timeout(HANDSHAKE_TIMEOUT, &self.view, peer_id),
                 user_timeout: extend_timeout(USER_TIMEOUT, &self.view, peer_id),
-                datagram_token: None,
             };
             self.handshakes.spawn(dial_peer(self.host.clone(), self.worker_index, peer, options));
             (route.pending_frames, route.next_dial_at) = (Some(Vec::new()), now + MIN_DIAL_INTERVAL);

@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::MonotonicTime;
-use zonemeta_transport::{
-    DatagramOutbox, FrameSocket, Poller, Received, SocketBuffers, SocketEvent, TransportError,
-};
+use zonemeta_transport::{FrameSocket, Poller, Received, SocketBuffers, SocketEvent, TransportError};
 
 use crate::host::ProcessState;
 
@@ -101,32 +99,6 @@ impl<T> SocketSet<T> {
         });
     }
 
-    /// Like [`SocketSet::write_frames`], but prefers a datagram.
-    pub fn send_frames(&mut self, token: u64, outbox: &mut DatagramOutbox) {
-        self.update_entry(token, |entry, buffers| {
-            match entry.socket.is_write_blocked() || entry.socket.send_datagram(outbox) {
-                true => Ok(()),
-                false => entry.socket.write_frames(buffers),
-            }
-        });
-    }
-
-    /// Does nothing for a socket that is not read because of its unwritten bytes.
-    pub fn read_entry(&mut self, token: u64, read: impl FnOnce(&mut Entry<T>) -> Result<(), TransportError>) {
-        let max_queued_bytes = self.max_queued_bytes;
-        self.update_entry(
-            token,
-            |entry, _| if entry.counted_bytes < max_queued_bytes { read(entry) } else { Ok(()) },
-        );
-    }
-
-    pub fn fall_back(&mut self, token: u64) {
-        self.update_entry(token, |entry, _| {
-            entry.socket.fall_back();
-            Ok(())
-        });
-    }
-
     /// Closes the sockets that have stalled in a frame, or for which `check_entry` fails.
     pub fn sweep_sockets(
         &mut self,
@@ -155,12 +127,7 @@ impl<T> SocketSet<T> {
         update: impl FnOnce(&mut Entry<T>, &mut SocketBuffers) -> Result<(), TransportError>,
     ) {
         let Some(entry) = self.entries.get_mut(&token) else { return };
-        let mut result = update(entry, &mut self.buffers);
-        if result.is_ok() && entry.socket.has_fallback() {
-            self.process.metrics.datagram_fallbacks.inc();
-            result = entry.socket.write_frames(&mut self.buffers);
-        }
-        if let Err(error) = result {
+        if let Err(error) = update(entry, &mut self.buffers) {
             self.process.log_limiter.log_connection_error(entry.socket.describe_remote_address(), &error);
             self.queued_bytes -= entry.counted_bytes;
             self.entries.remove(&token);

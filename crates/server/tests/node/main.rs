@@ -4,7 +4,6 @@ mod bad_input;
 mod cluster;
 mod configuration;
 mod connections;
-mod datagrams;
 mod fuzzing;
 mod lifecycle;
 mod overload;
