@@ -6,6 +6,8 @@ With thousands of clients, few requests share a packet. TCP and TLS then took 22
 acknowledgements. A prototype with UDP and an AEAD cost 5.6 µs per request against 14.7; io_uring and QUIC gained nothing. It had no retransmission and no congestion control.
 The path was to stay only if it gained 20% on `production.toml`, and was no worse under congestion, loss and overload.
 
+**It is removed.** Commits `97cbb6bc` and `91ab09ef` have the code, its tests, `docs/datagrams.md` and the benchmark's `--tcp-only`. It had no independent review.
+
 ## Design
 
 The client's core and the node assume a reliable connection. A rejection of a request means that it was not executed, which a duplicate would make false.
@@ -72,3 +74,27 @@ A survivor of three nodes with 1,800 clients, at 6,000 operations/s per core. On
 On cores that compilers shared, with 3M records per node and a zone down, three alternating runs at 14,000 took 37.2, 35.9 and 34.0 µs with TCP, and 32.4, 30.7 and 34.5 with datagrams.
 One of the latter failed 8% of its operations. At 20,000, the survivors served 48,000, 30,400 and 42,200 per second with TCP, and 59,900, 34,500 and 42,000 with datagrams. The generator lagged by over
 700 ms in the last two pairs. Halving the wait for a shared datagram was not measured by itself.
+
+## Nine nodes, and the decision
+
+An otherwise idle machine with 32 AMD EPYC cores, commit `416ca624`, and three alternating runs of each path on the same disks. The workload was `production-ramp.toml --tls` **reduced**
+to 1M objects per node, 320 MiB and steps of 6 s, with a zone down from 1 s on. A cell has the write p99 in ms of the step's last 5 s, or the lowest success among the operation types if that is
+under 99.9%. The host delayed the third TCP run. No run had a violation.
+
+| Operations/s per core | TCP | Datagrams |
+|---|---|---|
+| 8,000 | 28; 24; 54 | 16; 24; 28 |
+| 9,600 | 60; 63; 80 | 23; 74; 39 |
+| 11,600 | 216; 228; 181 | 42; 99.8%; 137 |
+| 14,000 | 99.7%; 549; 93% | 109; **60%**; 118 |
+| 16,800 | 88%; 87%; 74% | 155; **53%**; 108 |
+| 24,000 | 68%; 59%; 52% | **51%; 42%; 44%** |
+| Most successes/s per core in a step | 17,000; 15,200; 13,500 | 17,000; 14,200; 16,900 |
+| Timeouts in the run | 0; 21; 21 | **191; 207; 146** |
+| Packets per operation at 9,600 | 3.2 | 2.2 |
+
+The median of the highest rate under 50 ms rose by one step, which is 20%, and that of saturation by 11%. But the second run gained nothing and failed from 14,000 on, and every run was worse at 24,000.
+So the path is not shown to be no worse under overload. `overload-backoff.toml` with 300 clients could not decide that, because its generator saturated first.
+
+The cause is not known. One guess: a node drains its UDP socket at once, so clients see no queueing delay, their windows stay open, and they retry more. At 24,000, datagrams took 1.8 packets per operation and TCP 1.3 to 1.5.
+The gains at moderate load and on a network with a packet limit justify another attempt, which should start there. The TCP path is unchanged.

@@ -22,5 +22,14 @@ Python sends 1,000 requests per stream and waits for all of them, which reuses t
 
 ## Measurements
 
-`pipelined-callers.toml --tls --proxies 1 --grpc --stream-calls`. On six cores that compilers shared, one run at 90,000 operations/s took 11.1 µs per success, and rejected 2.5% in its first
+On an otherwise idle machine with 32 AMD EPYC cores, six nodes and one proxy core, at commit `416ca624`, in three alternating runs. That proxy reached the nodes with [datagrams](datagrams.md) where they fit.
+
+| Call | Offered per second | Succeeded | Proxy CPU per success | Write p99 |
+|---|--:|---|---|---|
+| Unary | 45,000 | 100%; 99.1%; 89.8% | 22.3; 22.5; 24.9 µs | 40 ms; 91 ms; failures |
+| Streamed | 90,000 | 100% each | 11.1 µs each | 40; 44; 27 ms |
+
+The core was full in those runs, partly because it fills spare time with smaller packets. No higher rate was tried there.
+
+Before that, and over TCP only: `pipelined-callers.toml --tls --proxies 1 --grpc --stream-calls`. On six cores that compilers shared, one run at 90,000 operations/s took 11.1 µs per success, and rejected 2.5% in its first
 three seconds and none later. Two more runs, beside more compilers, served only 62,000 to 69,000. The profile is flat: `memmove` has 14% from dozens of callers, the allocator 8%, and the kernel 5%.
