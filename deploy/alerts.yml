@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect the nodes in the job "zonemeta", each with a `zone` label, and proxies in another.
-# docs/runbook.md gives the response to each. A range holds two samples at the default scrape interval of one minute.
+# docs/operations/runbook.md gives the response to each. A range holds two samples at the default scrape interval of one minute.
 
 groups:
   - name: zonemeta

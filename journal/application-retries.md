@@ -2,11 +2,11 @@
 
 ## Problem
 
-The client's [entry node](immediate-retries-collapse.md) ran only under `RetryPolicy::Immediate`, which no application uses. A real one keeps the default options, and calls again at once.
+The client's [entry node](bugs/immediate-retries-collapse.md) ran only under `RetryPolicy::Immediate`, which no application uses. A real one keeps the default options, and calls again at once.
 `congestion-application.toml` offers four times what the network carries in that way. Before this change, with the window alone:
 
 - Nothing succeeded for 3 s at the start of the surge. Each timeout released its request from the window while it was still queued, and the repetition added another.
-- Through proxies, 5 to 286 operations succeeded per second. Each rejected call [enlarged the window](keys-starve-through-proxy.md#a-window-that-shrinks-alone), and repetitions multiplied that.
+- Through proxies, 5 to 286 operations succeeded per second. Each rejected call [enlarged the window](bugs/keys-starve-through-proxy.md#a-window-that-shrinks-alone), and repetitions multiplied that.
 - After a partition, shards were unwritable for 14 s, nearly all of it at the window of the probing clients. An equal share is 4.5 operations/s, and each of them probes 48 shards.
 
 On [600 real nodes](peak-on-separate-machines.md), the window also rejected calls that had 2 s left, whenever the client's own machine stalled.
@@ -49,10 +49,10 @@ If every client is starved, priority only lengthens the queue. In the model that
 
 ## Result
 
-[Flow control](../docs/flow-control.md#applications-that-repeat-failed-calls) has the figures. What remains:
+[Flow control](../docs/design/flow-control.md#applications-that-repeat-failed-calls) has the figures. What remains:
 
 - Through proxies, the surge's first two to four seconds serve under half of the later rate. Without any fault, a probing client then left a shard unwritten for up to 16.5 s, and for over 10 s in about half of the runs.
 - gRPC callers have no window. With `--grpc`, nothing succeeded until 45 s after the surge, when the run ended. The earlier build and `--stream-calls` had not recovered either, after 7 and 11 s.
   No answer can slow a caller that starts calls on a schedule. HTTP/2's limit of concurrent streams could serve as a credit, and was not tried.
 - `RetryPolicy::Immediate` collapses on a congested network again, as it did before the entry node. Nodes keep the relay over two hops for clients of release 0.3.0.
-- A [lasting, varying delay](varying-delay-closes-window.md) still closes the window: 11.9 s instead of 16.9.
+- A [lasting, varying delay](bugs/varying-delay-closes-window.md) still closes the window: 11.9 s instead of 16.9.

@@ -68,7 +68,7 @@ considered deleted, so it had no creation token, skipped every key of that name,
 
 ## Speed
 
-[docs/backup.md](../docs/backup.md#speed) has the method. The machine was too busy for rates, so the comparison is of CPU time, in three alternating runs.
+[docs/operations/backup.md](../docs/operations/backup.md#speed) has the method. The machine was too busy for rates, so the comparison is of CPU time, in three alternating runs.
 
 | Restore into an empty cluster | Nodes, µs per record | Client | Records/s per node |
 |---|--:|--:|--:|

@@ -3,7 +3,7 @@
 ## Problem
 
 Each start counted as a possible rollback. A node that restarted 0.3 s after a zone's loss left 12 of 24 shards waiting for an operator, on six real processes.
-Once [arbiters forgot their suspensions at a stop](zone-rollback-confirms-suspension.md), a restart of several processes during an outage would have waited too.
+Once [arbiters forgot their suspensions at a stop](bugs/zone-rollback-confirms-suspension.md), a restart of several processes during an outage would have waited too.
 
 ## Design
 

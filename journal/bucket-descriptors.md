@@ -4,7 +4,7 @@
 the signed fields of a write, `SetBucketState`, two meanings of its attempt 0, `Reconcile`, and deletions in a recovery order. None could change a setting.
 Signatures never expire, so a client with a cached "unversioned" would send a version's bytes to the garbage.
 
-[docs/bucket-descriptors.md](../docs/bucket-descriptors.md) describes the result. The alternatives below were rejected by argument, and were not built.
+[docs/design/bucket-descriptors.md](../docs/design/bucket-descriptors.md) describes the result. The alternatives below were rejected by argument, and were not built.
 
 ## How a write gets the settings
 

@@ -1,7 +1,7 @@
 # Bulk scans
 
 Every bulk job had one cursor. A search for a volume cost 17 µs of node CPU per record, and more collectors were slower than one.
-[The manual](../docs/partitions.md#speed) has the current figures. The rejected options below were reasoned about, not built.
+[The manual](../docs/api/partitions.md#speed) has the current figures. The rejected options below were reasoned about, not built.
 
 | Question | Choice | Rejected |
 |---|---|---|

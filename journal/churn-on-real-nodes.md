@@ -3,7 +3,7 @@
 **Question.** The simulator's `--churn` requires that a node's failure costs no tolerance of a zone's loss. Do 30 processes with real sockets, disks and scheduling agree?
 
 The promise check already had the load, the probes of every shard and the history check, so this is one more of its scenarios. The benchmark's faults follow a fixed schedule, and cannot wait for a repair.
-[The result](../docs/promise-check.md#zone-losses-during-churn) had no wait outside the exemptions. The runs found two other things.
+[The result](../docs/development/promise-check.md#zone-losses-during-churn) had no wait outside the exemptions. The runs found two other things.
 
 **A proxy panicked** in a run on nine nodes. Concurrent status reads share one request, and the waiting ones were reported before the one that they waited for, although it had been removed first. The
 driver mirrors the core's slot map, so their next IDs differed. The effects now have the order of the removals (`report_shared_reads_in_the_order_in_which_their_ids_are_released`). The simulator does not run the driver.

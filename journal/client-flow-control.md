@@ -95,7 +95,7 @@ In a longer run, the queue fell to 4,000 packets in 11 s and stayed there for th
 
 ## What remains
 
-[Immediate retries](immediate-retries-collapse.md) and [starvation](starved-client-calls.md) were addressed later.
+[Immediate retries](bugs/immediate-retries-collapse.md) and [starvation](bugs/starved-client-calls.md) were addressed later.
 
 - Calls without a token poll for one in no order, so under sustained rejections one can wait for its whole timeout.
 - In the model, 2,000 cold clients on 12,000 packets/s did not start within 14 s.

@@ -1,7 +1,7 @@
 # One cluster per ID: explicit bootstrap, IDs in certificates, and the inventory
 
 **Problem.** Three known issues of 0.3.0 had one cause: nothing outside the nodes' disks named the cluster.
-[Wiped initial nodes founded a second cluster](wiped-initial-nodes-bootstrap-again.md), [a new client could use it](command-uses-other-cluster.md), and the
+[Wiped initial nodes founded a second cluster](bugs/wiped-initial-nodes-bootstrap-again.md), [a new client could use it](bugs/command-uses-other-cluster.md), and the
 heuristics against that refused some correct clients. Those entries prove that each needs another input. This one adds it.
 
 ## Bootstrap

@@ -66,7 +66,7 @@ With one of three nodes policed to 1,000 KiB/s, heartbeats pass and some shards 
 - Counting peer frames that lag 1.5 s behind the heartbeats' log position as loss. The node still kept its leaders.
 - Also relaying after an attempt has timed out on a connection that others have overtaken.
 
-The failed probe that we examined was waiting on a client connection to the policed node. The causes were [found later](rate-limited-node.md).
+The failed probe that we examined was waiting on a client connection to the policed node. The causes were [found later](bugs/rate-limited-node.md).
 
 ## The stalls of 0.1.0
 

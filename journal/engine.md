@@ -3,7 +3,7 @@
 **Problem.** A node holds far more rows than memory. Its workers must never wait for the disk, and flushes and
 compactions share one core and a capped disk with them and with the log. The first engine was RocksDB. At saturation its
 skiplist took 40% of the CPU, and its background work caused the write p99 misses.
-[docs/engine.md](../docs/engine.md) describes its replacement.
+[docs/design/engine.md](../docs/design/engine.md) describes its replacement.
 
 `9df774d` has both engines, their differential test and the tool that compares them. `704a298` removes RocksDB.
 

@@ -7,7 +7,7 @@ These are the measurements that the release was published with. [Performance](..
 Nine nodes of one core at about 9,200 operations/s per node, with default settings and unmodified workloads. No run had a
 violation, an error or an unenforced setting. Each figure is the worst of three runs with different seeds, and of nine for
 `zone-loss.toml`. "Window p99" is the worst 5 s window's, for writes and then lookups, except the 2 s after a fault.
-[Overload](../docs/overload.md#measurements) has its own figures.
+[Overload](../docs/design/overload.md#measurements) has its own figures.
 
 | Workload | Figure | Target | Result |
 |---|---|---|---|
@@ -56,7 +56,7 @@ A repair's share is its disk's write rate beyond the live log, divided by the di
 
 ## State engine
 
-The [engine](../docs/engine.md) alone, with rows shaped like the benchmark's records. The machine is a 32-core AMD EPYC virtual machine
+The [engine](../docs/design/engine.md) alone, with rows shaped like the benchmark's records. The machine is a 32-core AMD EPYC virtual machine
 whose other cores ran builds. Disks are loop devices with direct I/O over images on a tmpfs, so reads are faster than a real
 disk's. CPU includes background work and the generator. Write amplification is file bytes per byte of keys and values.
 
@@ -74,7 +74,7 @@ disk's. CPU includes background work and the generator. Write amplification is f
 
 The first two rows, the opening and the listing are the worst of three runs, and the others single runs. The rows with 50M and
 150M records ran under a cgroup limit of 4 GiB. Reads are system calls for one block each; the device counted 1.02 per pair of a
-present and a missing key. A node's restart also [replays its log](../docs/io-scheduler.md#write-pressure).
+present and a missing key. A node's restart also [replays its log](../docs/design/io-scheduler.md#write-pressure).
 
 ```sh
 cargo build --release --bins --example measure_engine --example measure_object_model
@@ -182,7 +182,7 @@ For 1.5M writes/s and 4M lookups/s, with three replicas. The inputs are measured
 ## Placement
 
 Zone losses in the simulator, with the production node, controller and client code and skewed load
-([method](../docs/placement.md#testing)). Each row is the worst of six failovers of one seed: each zone, with and without the
+([method](../docs/design/placement.md#testing)). Each row is the worst of six failovers of one seed: each zone, with and without the
 controller. Load is the busiest survivor's over the mean, 1 s after the loss.
 
 | Nodes | Shards | Balanced by | All shards writable | Operations led | Work, with follower work | Orphaned shards on the top 5% |
@@ -215,7 +215,7 @@ five (`cargo run --release -p zonemeta-placement --example planning_time`); the 
 
 Virtual machines with AMD EPYC cores, TLS, default settings and a round trip of 2 to 3 ms. Each machine's traffic passes through
 user-space threads, which take up to two of its cores and limit its packet rate. Processors differ by up to a factor of 2, and some
-machines lose much of their time to the host. The load comes from [many processes](../docs/benchmark.md#many-load-machines). A zone is
+machines lose much of their time to the host. The load comes from [many processes](../docs/development/benchmark.md#many-load-machines). A zone is
 cut off without any packet to its peers or clients. "Writable" is the longest outage of a shard at the loss, which includes one
 probe interval. No history had a violation. [journal/large-clusters.md](large-clusters.md) lists every run.
 
@@ -244,7 +244,7 @@ lack one client, whose report was lost.
 | Success from 5 s after the loss to the end | 99.9% | 98.2%; 91.3% in the worst second | **Missed** |
 
 The failures began when the leaders returned. The thread of each client was three quarters busy on average, and a third of the
-clients fell behind while they connected to 200 nodes. Clients now [reconnect beforehand](../docs/rust-client.md), which has not been measured
+clients fell behind while they connected to 200 nodes. Clients now [reconnect beforehand](../docs/api/rust-client.md), which has not been measured
 at this size. A higher rate was not tried: packets, not operations, limit these machines, and [writes were already being
 spaced](congestion.md).
 
@@ -416,7 +416,7 @@ every run.
 The machine is an otherwise idle virtual machine with 32 AMD EPYC cores (family 25, model 1), 125 GiB of memory
 and one virtual disk, running Linux 6.18 with cgroup v1. The compiler is Rust 1.95.0. The host has other tenants.
 
-[`zonemeta-bench`](../docs/benchmark.md) runs as root with unmodified workload files. Each node has its own core and loop
+[`zonemeta-bench`](../docs/development/benchmark.md) runs as root with unmodified workload files. Each node has its own core and loop
 device, and the generator has the other 23 cores. The round trip between zones is an injected 2 ms. `zone-loss.toml`
 limits each disk to 32 MiB/s and 3,000 IOPS. Every run starts a new cluster with 900,000 objects.
 
@@ -464,7 +464,7 @@ A run takes 60 to 80 s and replaces the previous `report.json`.
 ### Zone loss
 
 `zone-loss.toml`: one zone loses power at 20 s of 62 s and stays down. Capacity is the highest rate that meets
-[the target](../docs/benchmark.md#the-target) for each fault zone, found by bisection in steps of 12%. Each row is a single
+[the target](../docs/development/benchmark.md#the-target) for each fault zone, found by bisection in steps of 12%. Each row is a single
 run, in which every operation succeeded. "Worst window" covers the 5 s windows that the target applies to, so it
 excludes the 2 s after the fault. Latencies are in ms.
 
@@ -496,4 +496,4 @@ back without a violation, and the replicas of all 145 shards, including the cont
 - The baseline keeps its core busy at every measured rate, so CPU per operation falls with load: 82 µs at 9,200 and
   52 µs at 14,700. It does not predict capacity.
 - All nodes share one kernel and one disk, and use loopback. A node's CPU time excludes kernel threads; see
-  [what escapes the testbed](../docs/testbed.md#what-escapes).
+  [what escapes the testbed](../docs/development/testbed.md#what-escapes).

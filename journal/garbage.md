@@ -52,4 +52,4 @@ version floor for all names, which every deletion would raise.
 ## Fetch cost
 
 An acknowledgement deletes its row, and the engine merges runs of tombstones. Collecting 10 entries took 5.0, 7.9 and
-6.6 ms after 0, 500,000 and 1,000,000 acknowledgements (one run; the method is in docs/object-model.md).
+6.6 ms after 0, 500,000 and 1,000,000 acknowledgements (one run; the method is in docs/api/object-model.md).

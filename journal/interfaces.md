@@ -18,7 +18,7 @@ A native client would need the routing, failover and listing merge again, or a c
 
 It began on urllib3, which took five sixths of the 350 µs of CPU per call, the widest gap among the interfaces. libcurl is fast, but
 repeats a request when a reused connection breaks, which would hide an ambiguous write. The client now keeps its own idle sockets, and
-httptools parses the responses. [Front ends](../docs/front-ends.md#interfaces) has the figures.
+httptools parses the responses. [Front ends](../docs/api/front-ends.md#interfaces) has the figures.
 
 ## The dashboard reads the controller
 

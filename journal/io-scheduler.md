@@ -2,7 +2,7 @@
 
 **Problem.** RocksDB had a fixed limit of 16 MiB/s, snapshots one of 8 MiB/s, and catch-up from the log none. A zone
 that returned saturated its disks and delayed clients by 200 ms, and a restart took 9 s.
-[docs/io-scheduler.md](../docs/io-scheduler.md) describes the result.
+[docs/design/io-scheduler.md](../docs/design/io-scheduler.md) describes the result.
 
 Each figure is **one run** on a shared 32-core virtual machine: 9 nodes of 1 core, 9,200 operations/s per node, disks
 capped at 32 MiB/s and 3,000 IOPS, disk images on a tmpfs. p99 is that of the worst 5 s window. Disk rates are those of

@@ -124,7 +124,7 @@ One overloaded node had 81 leaders while another had 38. Loads counted only serv
 ## Third round: a thousand clients
 
 Version 0.1.0 failed at 180,000 operations/s from 1,200 clients, before any fault. These runs accompanied the new
-[flow control](../docs/flow-control.md). A zone is cut off for 20 s. Success is that of the worst operation type, usually listings, from 5 s
+[flow control](../docs/design/flow-control.md). A zone is cut off for 20 s. Success is that of the worst operation type, usually listings, from 5 s
 after the cut until 30 s after the return. Packets are those of all machines. No history had a violation.
 
 | Run | Commit | Server machines | Clients | Operations/s | Zone | Success; of all types | Longest outage | Requests; packets per operation |

@@ -1,6 +1,6 @@
 # One small file disabled the last intact rows
 
-**Problem.** A corrupt `identity` or a lost `manifest` made a node abandon its disk, and [nothing read its rows](damaged-voters-count-as-sources.md), even if both other voters had lost them.
+**Problem.** A corrupt `identity` or a lost `manifest` made a node abandon its disk, and [nothing read its rows](bugs/damaged-voters-count-as-sources.md), even if both other voters had lost them.
 The earlier attempt dropped a second identity file because both can be corrupt, and because the previous release leaves it outdated. The first reason applies to all redundancy. The second is the real difficulty.
 
 ## Copies

@@ -46,7 +46,7 @@ Source: `raw_node.rs`, `raft.rs` and `raft_log.rs`.
 | A change of only the commit index is not `must_sync` | It is synced after a membership change, the one case that needs it |
 | Only persisted entries are applied, and `applied_to` asserts it | Entries come only from `committed_entries` |
 | `Raft::new` takes the whole stored log for persisted | A barrier holds a new replica's messages until it is |
-| `load_state` and `commit_to` panic beyond the last index | Recovery clamps; `learn_commit_index` [checks the entry](deposed-leader-commits-by-index.md); an installing replica zeroes a heartbeat's commit index |
+| `load_state` and `commit_to` panic beyond the last index | Recovery clamps; `learn_commit_index` [checks the entry](bugs/deposed-leader-commits-by-index.md); an installing replica zeroes a heartbeat's commit index |
 | `append_entry` skips the checks of `MsgPropose` | The caller checks leadership and `has_pending_conf`, and sets `pending_conf_index` |
 | `hup` silently refuses with an unapplied membership change | The campaign timer repeats it |
 | A removed leader stays in office; `auto_leave` appends an entry | The replica steps down; transitions are explicit |

@@ -2,7 +2,7 @@
 
 **Problem.** Expiry was a scan of four days by the application. Other stores ran rules months late, because one slow scanner served everything.
 The targets: nothing early, also with wrong clocks; due records gone within 30 s of 100,000 and an hour of 40M; 2,500 expiries/s per node beside the peak load;
-under 2% of a core and of the disk's reads while nothing is due. [docs/lifecycle.md](../docs/lifecycle.md) has the result. The rejected options were compared by argument, and were not built.
+under 2% of a core and of the disk's reads while nothing is due. [docs/api/lifecycle.md](../docs/api/lifecycle.md) has the result. The rejected options were compared by argument, and were not built.
 
 ## Finding what is due
 

@@ -1,7 +1,7 @@
 # The waits that remain
 
-A model-run review went through every wait in the docs. It removed those after a restart of [the only live voter](only-live-voter-restart-waits.md) or [a standby](standby-restart-waits.md), and [two](no-tail-after-handoff.md)
-[limits](tail-memory-limit.md) of tails. For each other, the reachable nodes have the same disks and messages in two executions. The first is harmless, and in the
+A model-run review went through every wait in the docs. It removed those after a restart of [the only live voter](bugs/only-live-voter-restart-waits.md) or [a standby](bugs/standby-restart-waits.md), and [two](bugs/no-tail-after-handoff.md)
+[limits](bugs/tail-memory-limit.md) of tails. For each other, the reachable nodes have the same disks and messages in two executions. The first is harmless, and in the
 second, serving loses an acknowledged write w. Each second execution has only one rolled-back disk. The tests are in `waits.rs`, named `known_issue_wait_*`.
 
 Voter A is unreachable. B and C run. A rollback by one log batch, which one damaged sector causes, is invisible to witnesses, because they lag.
@@ -19,8 +19,8 @@ Voter A is unreachable. B and C run. A rollback by one log batch, which one dama
 
 `faults/restart_with_zone_loss.py` shows the first row on real processes.
 
-Narrower waits remain for [an arbiter that was decommissioned during an absence](decommission-removes-needed-arbiter.md), for a standby [beside a learner that is being promoted](standby-beside-learner-waits.md),
-and for [a restarted leader's tail](restarted-leader-grants-no-tail.md).
+Narrower waits remain for [an arbiter that was decommissioned during an absence](bugs/decommission-removes-needed-arbiter.md), for a standby [beside a learner that is being promoted](bugs/standby-beside-learner-waits.md),
+and for [a restarted leader's tail](bugs/restarted-leader-grants-no-tail.md).
 
 ## What these arguments do not show
 
@@ -32,7 +32,7 @@ They hold for the records that nodes keep today.
 - **The zone that failed last** cannot be done without by any protocol that survives the restore of one zone's disks. Zone a fails first. Suppose that a, on its return, serves with b if c has failed since,
   and with c if b has. Now c is only cut off. Zone a returns, and commits w with b. Then b fails, a is restored to its state before the return, and c is reachable again. Zones a and c have the same disks and messages
   as if a had just returned, so they serve without w. At most one of the two orders can therefore be served, and the fault chooses the order. The [sketch](old-disks.md) in which the returning zone arbitrates too
-  serves both, so it has this loss. It would be safe only if no two nodes of a zone were ever restored together. Such a restore [can already lose writes](zone-rollback-confirms-suspension.md) in other executions, and the sketch would add this one.
+  serves both, so it has this loss. It would be safe only if no two nodes of a zone were ever restored together. Such a restore [can already lose writes](bugs/zone-rollback-confirms-suspension.md) in other executions, and the sketch would add this one.
 
 ## Waits that `status` did not name
 

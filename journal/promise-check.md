@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator and the benchmark share the system's client, types and assumptions, so a misreading of a promise passes
-both. [`tools/promise_check`](../docs/promise-check.md) was written independently of the system's code, from the design,
+both. [`tools/promise_check`](../docs/development/promise-check.md) was written independently of the system's code, from the design,
 the interface contract and the documents alone. It sees only HTTP responses, process IDs and data directories.
 
 ## Promises
@@ -225,7 +225,7 @@ The documents were listed against the tool again, by an author who wrote no prod
 | SIGTERM fails no write and exits with 0; a drained node leads nothing; settings survive restarts | Two rolling restarts under sequential puts |
 | `timeout_ms` counts from arrival | A put to a paused node |
 | `voters` has at most one node per zone | Every `get_status` sample |
-| A commit is synced; partitions and clock steps change no answer | [An existing cluster](../docs/promise-check.md#an-existing-cluster) on separate machines |
+| A commit is synced; partitions and clock steps change no answer | [An existing cluster](../docs/development/promise-check.md#an-existing-cluster) on separate machines |
 
 Still left to the benchmark and the simulator: leader pile-up, election storms and repair starvation, which need load near capacity, and failover without the controller, which a client cannot arrange.
 
@@ -271,7 +271,7 @@ A restarted voter can now [wait](../docs/guarantees.md#when-a-shard-waits) for a
 | `restore_deleted`, and the rule for bucket names | Contract probes |
 
 Not checked: the proxy, `stripe_depth`, upgrades, memory limits, corrected clocks, relays, changed addresses, congestion and partitions.
-A returning zone catches up here in under 5 s, so no scenario is known to reach [a commit on an incomplete replica](../docs/tail.md).
+A returning zone catches up here in under 5 s, so no scenario is known to reach [a commit on an incomplete replica](../docs/design/tail.md).
 
 **Exemptions.** Skipping the probes wherever a shard may wait would hide every other stall. Each scenario instead names the nodes that
 are in a listed case. A probe is excused only if its shard has a voter on one, and `get_status` names only lost nodes for it within the 10 s.

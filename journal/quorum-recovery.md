@@ -21,7 +21,7 @@ The first version of the chosen design appointed the survivor as leader without 
 
 ## Fencing
 
-Generations, terms and replica numbers jump to the next multiple of 2^32. The existing rules then do the fencing: every earlier ID counts as removed, and every map prefers the new descriptor. The time and the survivor's zone are part of the jump, so of [two recoveries into one era](earlier-recovery-supersedes-later.md) the later supersedes the other.
+Generations, terms and replica numbers jump to the next multiple of 2^32. The existing rules then do the fencing: every earlier ID counts as removed, and every map prefers the new descriptor. The time and the survivor's zone are part of the jump, so of [two recoveries into one era](bugs/earlier-recovery-supersedes-later.md) the later supersedes the other.
 
 **Wrong guess:** that returning replicas meet the survivor with their first pre-vote. Campaigns go only to voters. In the test that recovers from an extra copy, the three earlier voters elected a leader before one of them contacted it, and the other two then stayed bound to that erased leader. A campaign now also asks the learners.
 
@@ -85,4 +85,4 @@ earlier tests hid this, because the answers arrived within 2 ms. A lease now end
 
 What remains cannot be removed. Former voters that keep hearing each other, or that had suspended the survivor and return with
 their arbiters, receive the same messages as the survivors of a zone outage, which must serve without an operator.
-[Former voters](former-voters.md) has the executions.
+[Former voters](bugs/former-voters.md) has the executions.

@@ -4,10 +4,10 @@
 
 A recovery skipped constants (2^36, 2^41, 2^44, 2^44 + 2^43), plus terms from the wall clock. Six expected failures showed where that ends:
 
-- [Two recoveries at one clock reading](unknown-recovery-repeats-versions.md) repeated bucket IDs.
-- [A lost recreation](lost-recreation-lowers-versions.md) with a higher floor, or with imports, was above any skip.
-- [The source passed an export's floor](recreation-passes-export-floor.md). After 126 restores, the floor stopped rising without an error.
-- [Each recreation](recreation-exhausts-versions.md) added a whole shard's counter to its name.
+- [Two recoveries at one clock reading](bugs/unknown-recovery-repeats-versions.md) repeated bucket IDs.
+- [A lost recreation](bugs/lost-recreation-lowers-versions.md) with a higher floor, or with imports, was above any skip.
+- [The source passed an export's floor](bugs/recreation-passes-export-floor.md). After 126 restores, the floor stopped rising without an error.
+- [Each recreation](bugs/recreation-exhausts-versions.md) added a whole shard's counter to its name.
 
 Those entries prove that no skip works, because a survivor's state is the same whatever was lost. Their premise is that nothing bounds what the lost nodes may assign, and that nothing outside the cluster counts recoveries. The inventory removes both.
 

@@ -7,10 +7,10 @@ README listed four ways to lose a write, each with a test that was expected to f
 
 | Execution | Result |
 |---|---|
-| [Two former voters keep running](former-voters.md), or resume with stopped clocks | They serve old data, and acknowledge writes that are erased later |
+| [Two former voters keep running](bugs/former-voters.md), or resume with stopped clocks | They serve old data, and acknowledge writes that are erased later |
 | A shard's leader misses the controller's recovery | It accepts writes to a lost bucket |
-| [The quorum has moved to added nodes](recover-ignores-unknown-nodes.md) that no survivor knows | The command overrides it |
-| [Two recoveries share no running node](earlier-recovery-supersedes-later.md) | Wall clocks decide which stays |
+| [The quorum has moved to added nodes](bugs/recover-ignores-unknown-nodes.md) that no survivor knows | The command overrides it |
+| [Two recoveries share no running node](bugs/earlier-recovery-supersedes-later.md) | Wall clocks decide which stays |
 
 **Wrong guess:** that no protocol avoids these. The proofs were right, but assumed that silence permits a recovery, and that nothing
 outside the cluster lists its nodes. The inventory now does.

@@ -2,7 +2,7 @@
 
 **Problem.** Retained entries lived in memory and covered under two minutes. After that a follower erased each shard and
 received it row by row, one chunk at a time, at up to 32 MiB/s. An outage of 200 s missed 505 MB and copied 3.9 GB in
-160 s. Any interruption started a shard again. [docs/catch-up.md](../docs/catch-up.md) describes the result.
+160 s. Any interruption started a shard again. [docs/design/catch-up.md](../docs/design/catch-up.md) describes the result.
 
 ## Options
 

@@ -23,7 +23,7 @@ A C program read 3,800 bytes at random offsets of 256 MiB that were in memory. T
 | Filling a page of that memory, with `MADV_FREE` | 2.05, 2.04, 2.02 |
 
 Replacing the page cache thus saves only about 1 µs per hit. It must gain by choosing what to keep. It must also stay reclaimable, because
-the other budgets of a small node [add up to all of its memory](zone-loss-exceeds-cgroup.md).
+the other budgets of a small node [add up to all of its memory](bugs/zone-loss-exceeds-cgroup.md).
 
 ## What was built
 

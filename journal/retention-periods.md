@@ -1,6 +1,6 @@
 # The grace period and the outcome retention as cluster settings
 
-**Problem.** Each leader applied its own `garbage_grace_period_s` and `outcome_retention_s`. [One added node](added-node-shortens-grace-period.md) with the default listed garbage after an hour in a cluster that expected a week.
+**Problem.** Each leader applied its own `garbage_grace_period_s` and `outcome_retention_s`. [One added node](bugs/added-node-shortens-grace-period.md) with the default listed garbage after an hour in a cluster that expected a week.
 
 Both now travel in the policy of the [garbage holds](garbage-holds.md), so each shard stores them. The open question was what the node settings mean afterwards.
 

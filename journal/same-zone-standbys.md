@@ -26,7 +26,7 @@ Quorums intersect within and between the phases as before, because that never de
 | Any two zones hold a quorum | Now also without B |
 | Any two zones can reconstruct the log | An entry that C lacks is on two of B, b1 and b2. A standby releases or skips only what two voters have, and voters are in different zones |
 | Zone b is wiped | Every entry and every vote is also on A or C |
-| Zone b is restored | A standby's check needs A and C. It may replace A's answer by a suspension only if B is accounted for, and B's answer [counts only after B's own check](zone-rollback-confirms-suspension.md) |
+| Zone b is restored | A standby's check needs A and C. It may replace A's answer by a suspension only if B is accounted for, and B's answer [counts only after B's own check](bugs/zone-rollback-confirms-suspension.md) |
 | B is rebuilt on the node of b1 | That node casts the shared vote alone, like an ordinary voter. A standby never uses a suspension beside a voter on its own node, so it waits for A and C |
 
 The restore is why this needs cluster version 7. By reading, a 0.3.0 node decodes such a membership and counts it correctly, but trusts the answer of a restored B.

@@ -19,14 +19,14 @@ may take effect at any later time, so it would excuse a former voter's answer.
 The operator uses the command's own planner, which moved to the client crate for that. One client is idle during the lag, so that its
 cache has the buckets from before.
 
-Before [shards were reconciled with the catalog](recover-splits-bucket.md), 11 of the 32 recoveries in seeds 0 to 199 failed.
+Before [shards were reconciled with the catalog](bugs/recover-splits-bucket.md), 11 of the 32 recoveries in seeds 0 to 199 failed.
 
 ## A recovered replica followed a former voter's configuration
 
 **Found by** the simulator.
 
 A recovered controller never got a leader, and named no cause. A third node still held the state that a lost voter had delegated, and
-passed it to the recovered replica's [survey](../docs/rollback.md#the-rollback-check). The survey took the configuration with the highest commit
+passed it to the recovered replica's [survey](../docs/design/rollback.md#the-rollback-check). The survey took the configuration with the highest commit
 index for the latest. That was the lost voter's, so it kept asking former voters, of which one had left and never answered.
 
 Configurations are now ordered by era first. The test is `prefer_recovered_configuration_to_longer_log_of_former_voter`.

@@ -78,7 +78,7 @@ second model, which did not write these changes, reviewed both and found them as
 
 ## Strength
 
-All nine deliberate bugs in docs/simulator.md were found without changing the faults. The narrow timing windows
+All nine deliberate bugs in docs/development/simulator.md were found without changing the faults. The narrow timing windows
 are the weak point: over three versions of the code, voting right after a restart took 159, 58 and 441 seeds, and
 a missing drift margin 334, 1,472 and 586. The 50 seeds of `cargo test` would miss both.
 

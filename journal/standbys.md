@@ -49,13 +49,13 @@ coincided with the rule, because there the other member of a quorum is the leade
 
 ## Left open
 
-- Standbys held their entries in memory, and each checkpoint restated them. That was [fixed later](standby-checkpoint-stalls-log.md).
+- Standbys held their entries in memory, and each checkpoint restated them. That was [fixed later](bugs/standby-checkpoint-stalls-log.md).
 - A split that commits on one voter would leave the child's rows in one zone. The standbys now [leave for a split](splits-during-outage.md).
 - A zone's loss took a voter and a standby of each shard whose third node was down. Those now have [standbys in that node's zone](same-zone-standbys.md).
 
 ## Runs
 
-[docs/standbys.md](../docs/standbys.md#measurements) has the current ones.
+[docs/design/standbys.md](../docs/design/standbys.md#measurements) has the current ones.
 
 The two built designs ran once each, on `a138385` with and without the change of `1798353`: `zone-loss.toml` on 6 nodes at 30,000
 operations/s per node, for 40 s with the zone lost at 1 s, on reserved cores of a busy machine. The generator lagged in both.
@@ -72,7 +72,7 @@ The doubled log would lower the disk's roofline, and on demand adds no time to a
 
 | Found by | Fault | State |
 |---|---|---|
-| A second review by reading | A leader that committed before its own sync could answer a survey without that entry, and standbys then elected a rolled-back voter. An incoming voter could count a vote that its standby had forgotten | Fixed in `3c9c2f8`, and [tested](untested-standby-rollback-windows.md) later |
+| A second review by reading | A leader that committed before its own sync could answer a survey without that entry, and standbys then elected a rolled-back voter. An incoming voter could count a vote that its standby had forgotten | Fixed in `3c9c2f8`, and [tested](bugs/untested-standby-rollback-windows.md) later |
 | The promise check | A wiped survivor was promoted while empty, and its survey then waited for the lost zone. Two such offers held each leader's snapshot permits, so nothing was rebuilt. The seeds missed it, because they require service during the outage, and a rebuild only after it | Fixed in `df07d11` |
-| Seeds, about 1 in 10,000 | Two voters are down and the third commits on standbys. One returns and gets a snapshot, and the leader's zone fails before the standbys have left. The returned voter needs both standbys, and the other cannot copy a log that starts after its own. `admin waive` does not help | [Fixed](returned-voter-cannot-lead.md) |
-| Seeds | The only live voter has a damaged block, and both others need a snapshot. No replica has the rows, so none is sent | [Fixed](damaged-only-current-copy.md) |
+| Seeds, about 1 in 10,000 | Two voters are down and the third commits on standbys. One returns and gets a snapshot, and the leader's zone fails before the standbys have left. The returned voter needs both standbys, and the other cannot copy a log that starts after its own. `admin waive` does not help | [Fixed](bugs/returned-voter-cannot-lead.md) |
+| Seeds | The only live voter has a damaged block, and both others need a snapshot. No replica has the rows, so none is sent | [Fixed](bugs/damaged-only-current-copy.md) |

@@ -1,7 +1,7 @@
 # Enforcing a workload's environment on one machine
 
 **Problem.** A failover time means little if a killed node sends RST, keeps its page cache, or has a disk limit
-that half of its writes bypass. Current figures and limitations are in [docs/testbed.md](../docs/testbed.md).
+that half of its writes bypass. Current figures and limitations are in [docs/development/testbed.md](../docs/development/testbed.md).
 Everything here ran on a shared 32-core virtual machine with Linux 6.18, unless stated otherwise.
 
 ## Identifying the sender of a packet

@@ -61,4 +61,4 @@ At 55,000, latency was no better with them.
   missed the query that voids it. A review found this, and 600 seeds had not.
 - That the simulator could skip its checks while a shard is between workers. A paused target then turned them off for seconds.
 
-The replica lists of `zonemeta status` come from one worker at a time, so they [could miss](status-misses-migrating-leader.md) a replica that migrates meanwhile.
+The replica lists of `zonemeta status` come from one worker at a time, so they [could miss](bugs/status-misses-migrating-leader.md) a replica that migrates meanwhile.

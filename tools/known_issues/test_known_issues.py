@@ -1,4 +1,4 @@
-"""Expected failures that need real processes. The README's known issues describe them.
+"""Expected failures that need real processes. docs/known-issues.md describes them.
 
 Most depend on a race, so one that passes does not fail the run. All need root.
 """

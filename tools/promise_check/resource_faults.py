@@ -129,7 +129,7 @@ class ResourceFaultInjector(MembershipFaultInjector):
         self.record_step("free space", [node])
         for path in paths:
             path.unlink()
-        # docs/configuration.md requires a supervisor, because a node exits on an I/O error.
+        # docs/operations/configuration.md requires a supervisor, because a node exits on an I/O error.
         if await asyncio.to_thread(node.has_exited, 500):
             self.events[-1]["exit_status"] = node.process and node.process.poll()
             self.revive_nodes([node], signal.SIGKILL)

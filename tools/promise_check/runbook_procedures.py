@@ -1,4 +1,4 @@
-"""Scenarios that follow the procedures of docs/runbook.md for a lost zone."""
+"""Scenarios that follow the procedures of docs/operations/runbook.md for a lost zone."""
 
 import asyncio
 import signal

@@ -1,4 +1,4 @@
-"""Fault scenarios in which further nodes fail during a zone's outage, as docs/standbys.md allows."""
+"""Fault scenarios in which further nodes fail during a zone's outage, as docs/design/standbys.md allows."""
 
 import asyncio
 import shutil

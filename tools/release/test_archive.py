@@ -20,5 +20,5 @@ def test_include_the_target_of_every_relative_link():
             if name.endswith(".md")
             for link in RELATIVE_LINK.findall(archive.extractfile(name).read().decode())
         }
-    assert any(target.endswith("/docs/runbook.md") for target in targets)
+    assert any(target.endswith("/docs/operations/runbook.md") for target in targets)
     assert sorted(targets.difference(names)) == []

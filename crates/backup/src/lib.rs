@@ -2,7 +2,7 @@
 //!
 //! A backup is a sequence of *generations*. Each has a garbage hold, one scan of all buckets that is no snapshot, and the
 //! changes from before that scan until the next generation's. Its partitions are divided into *shares*, and one process
-//! writes each share. docs/backup.md has the guarantees.
+//! writes each share. docs/operations/backup.md has the guarantees.
 
 mod buckets;
 mod capture;

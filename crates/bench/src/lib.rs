@@ -1,5 +1,5 @@
 //! The benchmark: an open-loop load generator that records its history, runs faults through the testbed and
-//! checks the result. `docs/benchmark.md` is its manual.
+//! checks the result. `docs/development/benchmark.md` is its manual.
 
 pub mod arguments;
 pub mod backlog;

@@ -1,4 +1,4 @@
-//! The state engine: a log-structured merge tree without a log of its own. docs/engine.md describes it.
+//! The state engine: a log-structured merge tree without a log of its own. docs/design/engine.md describes it.
 
 mod background;
 mod buffer;

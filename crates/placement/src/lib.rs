@@ -1,4 +1,4 @@
-//! Shard placement as pure functions. docs/placement.md states the rules.
+//! Shard placement as pure functions. docs/design/placement.md states the rules.
 //!
 //! [`plan_initial_map`] has three steps: `copysets` chooses each shard's voters, `leaders` orders them, and
 //! `slots` chooses each shard's range. [`plan_changes`] then adapts the map to load, failures and operators.

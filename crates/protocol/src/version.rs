@@ -1,4 +1,4 @@
-//! The versions that let two releases run in one cluster. docs/upgrades.md has the rules for adding one.
+//! The versions that let two releases run in one cluster. docs/operations/upgrades.md has the rules for adding one.
 //!
 //! A build decodes everything from [`MIN_WIRE_VERSION`] to [`WIRE_VERSION`].
 //! A node sends and stores nothing newer than the *cluster version*, which the controller replicates, and raises only

@@ -13,7 +13,7 @@ use zonemeta_transport::TlsFiles;
 
 const ZONE_COUNT: usize = 3;
 
-/// An absent optional field takes the default in `docs/configuration.md`.
+/// An absent optional field takes the default in `docs/operations/configuration.md`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {

@@ -1,4 +1,4 @@
-//! Prints the failover figures of a large simulated cluster. docs/placement.md describes the run.
+//! Prints the failover figures of a large simulated cluster. docs/design/placement.md describes the run.
 
 use std::time::{Duration, Instant};
 

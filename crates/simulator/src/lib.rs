@@ -1,6 +1,6 @@
 //! Runs the production node, log and client logic on virtual time, network and disks, under seeded faults.
 //!
-//! A run is one thread and a function of its seed. docs/simulator.md describes the model and the checks.
+//! A run is one thread and a function of its seed. docs/development/simulator.md describes the model and the checks.
 
 mod capacity;
 mod churn;

@@ -1,5 +1,5 @@
 //! Runs a local three-zone cluster of `zonemeta node` processes under a workload's resource
-//! limits and faults, which the Linux kernel enforces. See `docs/testbed.md`.
+//! limits and faults, which the Linux kernel enforces. See `docs/development/testbed.md`.
 //!
 //! Call [`enter_namespaces`] before starting any thread, then [`Testbed::start`]. A setting that
 //! the machine or the user's privileges cannot enforce is listed by [`Testbed::get_unenforced`].

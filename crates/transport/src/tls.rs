@@ -244,7 +244,10 @@ fn build_credentials(
     key: PrivateKeyDer<'static>,
 ) -> Result<Credentials, Box<dyn std::error::Error>> {
     let expiry_time_s = x509_parser::parse_x509_certificate(&chain[0])?.1.validity().not_after.timestamp();
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, which docs/security.md states")]
+    #[allow(
+        deprecated,
+        reason = "ring lacks post-quantum key exchange, which docs/operations/security.md states"
+    )]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
     let mut server = ServerConfig::builder_with_provider(provider.clone())

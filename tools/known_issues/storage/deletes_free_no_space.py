@@ -1,5 +1,5 @@
 """Fills the disks with typical records, then deletes every object and acknowledges all garbage, as
-docs/disk-faults.md advises. The disks end up fuller, and puts are still refused.
+docs/operations/disk-faults.md advises. The disks end up fuller, and puts are still refused.
 
 Needs root, to mount a tmpfs per node. --control gives each record 1,000 bytes of metadata.
 """

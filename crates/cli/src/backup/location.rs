@@ -49,7 +49,7 @@ impl Location {
                 // An error means that the provider is installed already.
                 #[allow(
                     deprecated,
-                    reason = "ring lacks post-quantum key exchange, which docs/security.md states"
+                    reason = "ring lacks post-quantum key exchange, which docs/operations/security.md states"
                 )]
                 let _ = rustls::crypto::ring::default_provider().install_default();
                 let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);

@@ -1,4 +1,4 @@
-//! Flow control across all connections of a client. docs/flow-control.md describes it.
+//! Flow control across all connections of a client. docs/design/flow-control.md describes it.
 
 pub(crate) mod backlog;
 pub(crate) mod budget;

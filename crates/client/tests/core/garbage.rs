@@ -50,7 +50,7 @@ fn filter_an_entry_through_many_later_buckets_in_few_round_trips() {
     assert!(round_count < 50, "round_count is {round_count}");
 }
 
-/// A proxy charges a listing 500 KiB, and a call takes about 2 KiB. journal/garbage-listings-exceed-proxy-memory.md has the measurements.
+/// A proxy charges a listing 500 KiB, and a call takes about 2 KiB. journal/bugs/garbage-listings-exceed-proxy-memory.md has the measurements.
 #[test]
 fn keep_garbage_listings_of_recreated_bucket_within_charged_memory() {
     let (listing_count, charged_kib_per_listing, kib_per_call) = (64, 500, 2);
@@ -156,7 +156,7 @@ fn list_every_entry_in_short_pages_while_other_listings_hold_the_shared_memory()
     assert_eq!(filter_garbage_page(&mut harness).entries.len(), 7);
 }
 
-/// Each listing holds the entries of one stripe, and waits for the other. journal/garbage-listings-exceed-proxy-memory.md has the cause.
+/// Each listing holds the entries of one stripe, and waits for the other. journal/bugs/garbage-listings-exceed-proxy-memory.md has the cause.
 #[test]
 #[should_panic(expected = "exceeds max_outstanding_bytes")]
 fn known_issue_exceed_charged_memory_with_locations_in_garbage_listings() {

@@ -510,7 +510,7 @@ fn complete_slow_handshake_with_seed_of_one_name() {
     }
 }
 
-/// journal/slow-handshake-never-completes.md has the cause.
+/// journal/bugs/slow-handshake-never-completes.md has the cause.
 #[test]
 #[should_panic(expected = "no dial lasts 4 s")]
 fn known_issue_interrupt_every_slow_handshake_with_known_proxies_of_one_name() {
@@ -527,7 +527,7 @@ fn measure_hung_address_delay_ms(mut harness: Harness, hung_count: u16) -> u64 {
     sent.expect("the healthy address is dialed").sent_at_ms - started_at_ms
 }
 
-/// journal/new-client-stays-at-hung-address.md has the cause.
+/// journal/bugs/new-client-stays-at-hung-address.md has the cause.
 #[test]
 #[should_panic(expected = "expected under the default timeout")]
 fn known_issue_exceed_first_timeout_at_two_hung_addresses_of_one_name() {
@@ -535,7 +535,7 @@ fn known_issue_exceed_first_timeout_at_two_hung_addresses_of_one_name() {
     assert!(delay_ms < 5_000, "delay_ms is {delay_ms}; expected under the default timeout");
 }
 
-/// journal/hung-addresses-tried-in-turn.md has the cause. Like the connector, the harness cannot tell which are hung.
+/// journal/bugs/hung-addresses-tried-in-turn.md has the cause. Like the connector, the harness cannot tell which are hung.
 #[test]
 #[should_panic(expected = "expected under 10000")]
 fn known_issue_try_hung_addresses_of_one_subnet_in_turn() {
@@ -545,7 +545,7 @@ fn known_issue_try_hung_addresses_of_one_subnet_in_turn() {
     assert!(delay_ms < 10_000, "delay_ms is {delay_ms}; expected under 10000");
 }
 
-/// journal/congested-client-keeps-silent-address.md has the cause.
+/// journal/bugs/congested-client-keeps-silent-address.md has the cause.
 #[test]
 #[should_panic(expected = "the client stays at the second proxy")]
 fn known_issue_stay_at_second_silent_address_with_repeated_call() {
@@ -584,7 +584,7 @@ fn keep_connection_of_command_while_operations_time_out_at_healthy_proxies() {
     assert_eq!(time_out_gets_during_command().resolved_proxies[0], 1);
 }
 
-/// journal/healthy-proxy-interrupts-commands.md has the cause.
+/// journal/bugs/healthy-proxy-interrupts-commands.md has the cause.
 #[test]
 #[should_panic(expected = "the get shares the command's connection")]
 fn known_issue_stay_at_partly_connected_proxy_during_command() {

@@ -66,7 +66,7 @@ fn reach_all_shards_within_10_s_of_a_zone_failure_with_immediate_retries() {
     }
 }
 
-/// journal/varying-delay-closes-window.md has the cause.
+/// journal/bugs/varying-delay-closes-window.md has the cause.
 #[test]
 #[should_panic(expected = "expected under 10000")]
 fn known_issue_reach_shards_rarely_under_lasting_variable_delay() {

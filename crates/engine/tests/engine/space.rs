@@ -223,7 +223,7 @@ fn reclaim_space_during_a_mass_delete_of_large_rows() {
     });
 }
 
-/// journal/large-blocks-delay-merges.md has the cause.
+/// journal/bugs/large-blocks-delay-merges.md has the cause.
 #[test]
 #[should_panic(expected = "deletes had no space")]
 fn known_issue_refuse_deletes_that_outrun_merges() {

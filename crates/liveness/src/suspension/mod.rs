@@ -8,7 +8,7 @@
 //! To change arbiters, the node establishes a *successor* before it revokes the suspension. The link resumes only
 //! once all its suspensions are revoked.
 //!
-//! docs/rollback.md has the protocol, and journal/old-disks.md the alternatives.
+//! docs/design/rollback.md has the protocol, and journal/old-disks.md the alternatives.
 
 mod arbiter;
 mod candidates;

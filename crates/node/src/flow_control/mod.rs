@@ -3,7 +3,7 @@
 //! A packet, a sync and a log entry each have a fixed cost, which varies tenfold between machines. The node therefore
 //! measures its workers' load and its network's queueing delay, and not its message rate. Each interval is a fixed
 //! function of those two estimates. Longer intervals lower both, so they settle where the batches are just large
-//! enough, and no state outlasts its cause. docs/flow-control.md describes the whole design.
+//! enough, and no state outlasts its cause. docs/design/flow-control.md describes the whole design.
 
 mod cycle;
 mod processor;

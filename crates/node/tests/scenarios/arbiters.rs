@@ -183,7 +183,7 @@ fn count_live_voter_behind_suspended_link_as_not_caught_up() {
     cluster.wait_until("the peer has caught up", |cluster| count_under_replicated(cluster) == 0);
 }
 
-/// journal/decommission-removes-needed-arbiter.md has the argument.
+/// journal/bugs/decommission-removes-needed-arbiter.md has the argument.
 #[test]
 #[should_panic(expected = "the link waited for a waiver")]
 fn known_issue_block_link_whose_only_arbiter_was_removed_while_it_was_down() {

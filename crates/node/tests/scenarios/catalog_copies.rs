@@ -165,7 +165,7 @@ fn refuse_new_bucket_names_beyond_the_memory_of_the_smallest_node() {
     cluster.call_leader(ShardId::CONTROLLER, creation).unwrap();
 }
 
-/// journal/catalog-exceeds-memory-limit.md has the cause.
+/// journal/bugs/catalog-exceeds-memory-limit.md has the cause.
 #[test]
 #[should_panic(expected = "the catalog has outgrown")]
 fn known_issue_exceed_catalog_memory_that_is_lowered_below_the_existing_names() {

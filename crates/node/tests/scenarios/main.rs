@@ -1,4 +1,4 @@
-//! Scripted failure scenarios on virtual time. docs/safety-rules.md maps each safety rule to its tests.
+//! Scripted failure scenarios on virtual time. docs/design/safety-rules.md maps each safety rule to its tests.
 
 mod arbiters;
 mod archives;

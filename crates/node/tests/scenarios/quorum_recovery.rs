@@ -602,7 +602,7 @@ fn discard_old_rows_durably_after_a_downgrade() {
     assert!(!cluster.has_record(third, UPPER_KEY));
 }
 
-/// journal/old-rows-block-start-on-full-disk.md has the cause.
+/// journal/bugs/old-rows-block-start-on-full-disk.md has the cause.
 #[test]
 #[should_panic(expected = "the start needs free space")]
 fn known_issue_need_free_space_to_discard_old_rows_after_a_downgrade() {

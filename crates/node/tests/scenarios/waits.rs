@@ -258,7 +258,7 @@ fn known_issue_wait_when_needed_standby_restarts_just_after_second_failure() {
     assert_no_wait(&mut cluster);
 }
 
-/// journal/standby-beside-learner-waits.md has the argument.
+/// journal/bugs/standby-beside-learner-waits.md has the argument.
 #[test]
 #[should_panic(expected = "the shard waited for its named nodes")]
 fn known_issue_wait_when_standby_restarts_during_promotion_on_its_node() {
@@ -335,7 +335,7 @@ fn survive_loss_of_restarted_leader_while_failed_voter_has_a_tail() {
     cluster.assert_acknowledged_values();
 }
 
-/// No waiver ends this wait. The snapshot does. journal/restarted-leader-grants-no-tail.md has the argument.
+/// No waiver ends this wait. The snapshot does. journal/bugs/restarted-leader-grants-no-tail.md has the argument.
 #[test]
 #[should_panic(expected = "the shard waited for a snapshot")]
 fn known_issue_grant_no_tail_when_leader_restarts_before_it_has_suspended_the_link() {

@@ -1,4 +1,4 @@
-//! Plans the next changes to a running cluster. docs/placement.md states the rules.
+//! Plans the next changes to a running cluster. docs/design/placement.md states the rules.
 //!
 //! The planner keeps no state. It treats every pending move as complete, and derives node loads from shard
 //! loads and preference orders, never from who leads now, so a failover does not look like an imbalance.

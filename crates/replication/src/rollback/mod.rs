@@ -14,7 +14,7 @@
 //!
 //! In both cases, the third voter must exclude that an older disk of the suspending node has run since.
 //!
-//! docs/rollback.md has the argument.
+//! docs/design/rollback.md has the argument.
 
 mod check;
 mod coverage;

@@ -5,7 +5,7 @@
 //! standbys receive no entry until one of those fails too. They then hold the log from that point, until two voters
 //! have it again. A standby never leads, and hands its entries to a voter that can.
 //!
-//! Its state is in the shared log, apart from [archived](crate::archive) entries. docs/standbys.md has the argument.
+//! Its state is in the shared log, apart from [archived](crate::archive) entries. docs/design/standbys.md has the argument.
 
 mod messages;
 mod search;

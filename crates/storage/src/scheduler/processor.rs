@@ -2,7 +2,7 @@
 //!
 //! Requests and flushes never wait. Any other work runs in short slices, and pauses after each for a multiple of the
 //! slice. The multiple rises with the workers' load, until only the guaranteed share of the class is left.
-//! docs/flow-control.md lists the shares, and journal/latency-tail.md has the measurements.
+//! docs/design/flow-control.md lists the shares, and journal/latency-tail.md has the measurements.
 
 use std::time::Duration;
 

@@ -1,0 +1,57 @@
+# A zone's partition during a surge of immediate retries stops all service
+
+The entry node has since been [replaced](../application-retries.md), and the tests named here now use application retries.
+
+**Found by** an independent model-run review of [the fix for larger clusters](immediate-retries-collapse.md#larger-clusters). **Open.**
+
+**Symptom.** `congestion-immediate.toml`, with zone 0 cut off from the other nodes, but not from the clients, 4 s into the surge of 15 s. On a busy machine:
+
+| Client | Successes until the surge's end | All shards writable after |
+|---|---|--:|
+| Before that fix, one run | None for 2 s, then rising to 47% | 15.4 s |
+| With it, two runs | At most 1% for 10 s | 21 s, and over 20 s |
+| With it, one run with the partition 1 s earlier | 49% in the eleventh second | Not measured |
+
+Nearly all failures are timeouts, and no answer was wrong. If the zone loses power instead, at least half of each second's operations succeed, and all shards are writable after 9 s.
+
+**Presumed cause.** The isolated nodes answer, so they never become suspect, and stay entry nodes. A call leaves its entry node after three redirects, which puts the other connections into use. Clients sent 11 requests per operation.
+The connections were not counted. The fix for larger clusters stays, because without it 18 or more nodes collapse with no fault at all.
+
+**An attempt, not yet kept.** Three changes to the client:
+
+1. In `routing/peers.rs`, a pong, a map, `NotLeader`, `WrongShard` or `Indeterminate` may still release the entry node, but no longer sets `is_network_idle`. An isolated node presumably reports no queue.
+2. In `handle_redirect`, an entry node that names no leader, and has served no call since that request was sent, is replaced by the call's next member, if that is in another zone and not suspect.
+3. `select_relaying_peer` ignores `MAX_ENTRY_HOP_COUNT`, so a call stays with the entry node after three redirects.
+
+| Client | Worst second from 14 on | Second 23, of about 10,800 | Timed out |
+|---|--:|--:|--:|
+| Unchanged | 411 | 5,871 | 51% |
+| Changes 1 and 2 | 1,003 | 7,165 | 50% |
+| All three | 10,591 | 10,659 | 6.6% |
+
+One run each, on four reserved cores. Change 3 was not measured alone, and no regression test was run. With it, a call may loop at an entry node that redirects one shard while it serves others.
+
+**Attempts to bound that loop, not kept.** Each has changes 1 and 2, and only a shard's reply counts as service.
+
+| A call leaves the entry node after | Runs | Timed out | Second 23 |
+|---|--:|---|---|
+| Three redirects of a node that remains the entry node | 1 | 41% | 10,671 |
+| The same, counting only relayed copies | 1 | 7.8% | 10,595 |
+| The same, also counting `Indeterminate` | 4 | Not recorded | At least 9,720 |
+| The same, and `WrongShard` replaces no entry node | 6 | 18 to 57% | 4,821 in one run; at least 10,500 in five |
+
+The third variant fails `limit_the_connections_in_use_while_the_entry_node_refuses_relays`. The last passes the client's and the simulator's tests and 2,000 seeds.
+Presumably an isolated entry node without a replica answers `WrongShard`, and is then replaced too late.
+
+**Replacing it only if that answer also reports no queue, not kept.** Several runs shared 16 or 20 cores of a busy machine. A run passes with 9,720 successes in second 23.
+
+| Client | Runs | Passed | Second 23 of the others |
+|---|--:|--:|---|
+| Unchanged | 7 | 1 | 6,686 to 7,157 |
+| The last variant above | 6 | 6 | |
+| The same, and such a `WrongShard` replaces the entry node in `handle_redirect` | 6 | 4 | 5,947 and 8,267 |
+| The same, also in `handle_relay_refusal` | 18 | 15 | 6,483. Two runs wrote no report within 200 s, for an unknown reason |
+
+Every variant helps on average, but each has had a run that is worse than the unchanged client's, so `WrongShard` is not the whole cause.
+
+**Test.** `test_partition_during_surge_ends_within_ten_seconds` is the expected failure.
