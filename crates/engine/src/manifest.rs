@@ -128,6 +128,19 @@ pub fn is_manifest_readable(fs: &dyn FileSystem, directory: &Path) -> bool {
     read_intact_contents(fs, &directory.join(MANIFEST_NAME)).is_ok()
 }
 
+/// Pads `contents`, adds the checksums, and replaces both files.
+fn write_copies(fs: &dyn FileSystem, directory: &Path, mut contents: Vec<u8>) -> StorageResult<()> {
+    let copy_bytes = (contents.len() + 2 * CHECKSUM_BYTES).next_multiple_of(BLOCK_BYTES);
+    contents.reserve_exact(2 * copy_bytes - contents.len());
+    contents.resize(copy_bytes - 2 * CHECKSUM_BYTES, 0);
+    contents.extend(crc32fast::hash(&contents).to_le_bytes());
+    fs.replace_file_without_directory_sync(&directory.join(MANIFEST_COPY_NAME), &contents)?;
+    contents.resize(copy_bytes, 0);
+    contents.extend_from_within(..copy_bytes - CHECKSUM_BYTES);
+    contents.extend(crc32fast::hash(&contents).to_le_bytes());
+    Ok(fs.replace_file(&directory.join(MANIFEST_NAME), &contents)?)
+}
+
 /// Decodes a part that an earlier build did not write.
 fn decode_appendix<T: DeserializeOwned + Default>(bytes: &[u8]) -> StorageResult<(T, &[u8])> {
     Ok(if bytes.is_empty() { (T::default(), bytes) } else { codec::decode_prefix(bytes)? })
@@ -167,15 +180,7 @@ impl Manifest {
             &(&self.key_bounds, &self.transfer.history.tombstone_sizes, &self.put_sizes),
             &mut contents,
         );
-        let copy_bytes = (contents.len() + 2 * CHECKSUM_BYTES).next_multiple_of(BLOCK_BYTES);
-        contents.reserve_exact(2 * copy_bytes - contents.len());
-        contents.resize(copy_bytes - 2 * CHECKSUM_BYTES, 0);
-        contents.extend(crc32fast::hash(&contents).to_le_bytes());
-        fs.replace_file_without_directory_sync(&directory.join(MANIFEST_COPY_NAME), &contents)?;
-        contents.resize(copy_bytes, 0);
-        contents.extend_from_within(..copy_bytes - CHECKSUM_BYTES);
-        contents.extend(crc32fast::hash(&contents).to_le_bytes());
-        Ok(fs.replace_file(&directory.join(MANIFEST_NAME), &contents)?)
+        write_copies(fs, directory, contents)
     }
 
     pub fn load(fs: &dyn FileSystem, directory: &Path) -> StorageResult<Manifest> {
@@ -183,7 +188,11 @@ impl Manifest {
             [MANIFEST_NAME, MANIFEST_COPY_NAME].map(|name| read_intact_contents(fs, &directory.join(name)));
         let is_intact = matches!((&original, &copy), (Ok((original, false)), Ok((copy, false))) if original.starts_with(copy));
         let (contents, _) = original.or_else(|error| error.fall_back_to(copy))?;
-        let (version, body) = verify_contents(&contents).expect("the contents are intact");
+        // After short padding, the first copy's checksum would decode as a part that an earlier release did not write.
+        let first_copy = &contents[..(contents.len() / 2).saturating_sub(CHECKSUM_BYTES)];
+        let (version, body) = verify_contents(first_copy)
+            .or_else(|| verify_contents(&contents))
+            .expect("the contents are intact");
         Ok(Manifest { is_damaged: !is_intact, ..Manifest::decode_body(version, body, directory)? })
     }
 
@@ -252,5 +261,31 @@ impl Manifest {
             layout.stagings.extend(staging.map(|staging| (id, Arc::new(staging))));
         }
         Ok(layout)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_storage::memory::MemoryFileSystem;
+
+    use super::*;
+
+    /// The range of `bound_bytes` includes the sizes that leave no padding before the checksum.
+    #[test]
+    fn load_manifest_of_release_0_3_0_with_any_padding() {
+        let (fs, directory) = (MemoryFileSystem::default(), Path::new("engine"));
+        fs.create_directory(directory).unwrap();
+        for bound_bytes in BLOCK_BYTES - 100..BLOCK_BYTES {
+            let manifest = Manifest::new(1, &Layout::default());
+            let key_bounds = KeyBounds([(1, vec![1; bound_bytes])].into());
+            let mut contents = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
+            let parts = (&manifest, &manifest.transfer, (None::<LocalRows>, &key_bounds));
+            codec::encode_stored_into(&parts, &mut contents);
+            write_copies(&fs, directory, contents).unwrap();
+            let loaded = Manifest::load(&fs, directory).unwrap();
+            assert_eq!(loaded.key_bounds.0, key_bounds.0);
+            let sizes = codec::encode(&(loaded.transfer.history.tombstone_sizes, loaded.put_sizes));
+            assert_eq!(sizes[..], [0, 0], "bound_bytes={bound_bytes}: expected no sizes");
+        }
     }
 }
