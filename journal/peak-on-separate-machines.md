@@ -52,3 +52,25 @@ Some shards acknowledged no probe for the whole TCP run, and for at least 57 s i
 - **Map changes leave from one node.** During about 1,000 splits the controller's leader sent 30 to 49 MB/s. By reading, each node fetches each change from it. They could take the catalog's relays; that is not built.
 - **The benchmark's preparation saturated the controller.** 120 processes polled the whole bucket list there, at 130 MB/s for a minute. They now poll one name.
 - **Slow machines keep their leaders.** One that had lost 2.6 cores still led 15 to 20 shards per node after 23 s of load, which is the mean.
+
+## The whole peak
+
+A first attempt used 120 core-hours and measured nothing: the proxies were given an administrator's credentials, and exited. The rehearsal had covered only direct clients.
+
+Commit `9867e8f`: 75 nodes of 4 cores, and 75 proxies of 2 cores. Zone a was cut off from about second 26 to 45, and zone b from 90 to 110. The history had no violation.
+
+| Seconds | Failed operations, all processes | The best process | The median | The worst |
+|---|--:|--:|--:|--:|
+| 10 to 25, no fault | 1.0% | 0.28% | 0.33% | 26% |
+| 30 to 45, zone a down | 2.8% | 1.0% | 1.2% | 43% |
+| 45 to 90 | 1.7% | 0.52% | 0.60% | 34% |
+| 95 to 110, zone b down | 4.0% | 1.5% | 1.6% | 50% |
+| 110 to 140 | 5.7% | 2.4% | 2.6% | 72% |
+
+- 55% of the failures were calls that a client did not send. Twenty-one load machines lost over a core, and the generators' schedule lag had a p99 of 123 ms.
+- The rest reached every process about equally, and grew over time. Nineteen server machines lost over a core, and four of them about three. The nodes counted 10.6M rejections for their queue,
+  2.8M for write pressure and 2.2M for a write window. So the merges do not keep up on every machine, although the median one had two cores idle.
+- We infer that the planner does not move enough load off a machine that has lost half of its cores, with a quarter of the fleet slow. Which nodes rejected was not analysed.
+
+With the slowest 2 to 5% of the machines left out, `689015e` had 99.85% of creates and an outage of 2.4 s on 300 cores, and `8f52854` had 99.9997% and 1.3 s at 504,000 operations/s on 600 nodes
+([the runs](large-clusters.md#fourth-round)). No run has compared the commits on the same machines.
