@@ -130,8 +130,42 @@ In the failed run, the generator fell 21 s behind on one core's worth of time, l
 
 At 14,000, one run of 45 s had a p99 of 23 to 50 ms in all seconds of the outage but one, and 285 ms at the return. One survivor's worst partition rose from 14 to 27 runs, which misses the target.
 
+## Nine nodes against 0.3.0
+
+`production.toml --tls --sample-keys 256` ran with release 0.3.0 (`692f85e9`) and with `9415cd46`, which has no datagrams, alternately and each with its own `zonemeta-bench`.
+The virtual machine had 32 AMD EPYC cores of family 25 and 128 GiB, and ran nothing else. The generator had 23 threads and used about 7 cores.
+Each build preloaded its disk images on a tmpfs once, and lost zones 0, 1 and 2 in turn on them, so the data grew from run to run.
+
+**All six runs missed the target.** None had a violation, an error or an unenforced limit, and the generator's schedule lag had a p99 of 1.1 ms in each.
+
+| Build | Lost zone | Missed windows of 140 | Lowest success ratio | Unsuccessful operations of 12.4M | Writable, s | CPU per operation, µs | Disk images, GiB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 0.3.0 | 0 | 68 | 98.75% | 5,133 | 0.84 | 86.0 | 49 |
+| `9415cd46` | 0 | 70 | 99.94% | 204 | 0.74 | 85.1 | 37 |
+| 0.3.0 | 1 | 77 | 97.84% | 8,632 | 0.72 | 86.6 | 51 |
+| `9415cd46` | 1 | 64 | 99.93% | 46 | 0.74 | 85.3 | 41 |
+| 0.3.0 | 2 | 74 | 97.70% | 20,794 | 1.05 | 87.0 | 53 |
+| `9415cd46` | 2 | 36 | 100% | 174 | 0.81 | 84.0 | 41 |
+
+The next table has the p99 of 5 s windows in ms, for writes and then lookups. "Failed" means that over 1% failed, so the window has no p99. The last two columns cover the windows that end after 80 s.
+
+| Build | Lost zone | Before the fault: worst | Median | 22 to 80 s: worst | Median | After the return: worst | Median |
+|---|---|---|---|---|---|---|---|
+| 0.3.0 | 0 | 39; 42 | 21; 23 | 125; 127 | 93; 90 | Failed | 19; 21 |
+| `9415cd46` | 0 | 38; 36 | 29; 27 | 174; 172 | 102; 99 | 487; 455 | 32; 30 |
+| 0.3.0 | 1 | 48; 53 | 20; 22 | 164; 160 | 98; 96 | Failed | 26; 27 |
+| `9415cd46` | 1 | 17; 15 | 16; 14 | 98; 95 | 78; 75 | 212; 205 | 21; 19 |
+| 0.3.0 | 2 | 32; 35 | 26; 28 | Failed | 187; 180 | 516; 481 | 27; 29 |
+| `9415cd46` | 2 | 19; 17 | 18; 16 | 150; 143 | 41; 39 | 162; 159 | 19; 17 |
+
+The clear gain is in failures: every window now meets the success ratio, which 0.3.0 missed in each run. Latency was lower with zones 1 and 2, but higher during the outage of zone 0,
+and the ranges overlap, so these runs do not establish a gain in the outage's p99. CPU per operation fell by 1 to 3%.
+
+**Wrong guess.** On three nodes, the outage's median window had fallen to 15 to 17 ms, and only the return seemed to remain. That does not hold on nine nodes of this machine. These runs were not profiled.
+
 ## Open
 
-- **The return.** 1,800 clients complete their TLS handshakes within 1.3 s, and a profile shows the generator's two cores at 80 to 100% meanwhile. With 600 clients the return passes. How much of that second's latency is the generator's needs a run with more cores.
-- Nine nodes, 20,000 operations/s, and the run of 12 minutes are not measured.
+- **The outage on nine nodes** misses the p99, and the highest rate that meets it is not measured.
+- **The return.** 1,800 clients complete their TLS handshakes within 1.3 s. On three nodes that saturated the generator's two cores, but the return also misses with 23.
+- 20,000 operations/s and the run of 12 minutes are not measured.
 - The worker's time has no single large part outside the network (30% of the core) and the engine. Replication takes about 5%.
