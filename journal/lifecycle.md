@@ -78,3 +78,8 @@ The simulator's first failing seed, from 0. Without a bug, seeds 0 to 799 passed
 | Records are dated by the leader's clock, limited to the median | None of 300; only a unit test covers it |
 
 The simulator never steps the median far, so steps of all clocks are also covered by unit tests alone. No real process has run with a wrong clock.
+
+## A wrong clock before the shard's clock has started
+
+Seed 391 had a put that was dated 55 days early. **Wrong guess:** that the checker had confused it with an import. By reading, the shard's clock had not started, because the
+bounds on the median disagreed, and the write fell back to the leader's own time. Its rule would have expired it 55 days early. Such a write now takes the later bound, which can only delay its expiry.

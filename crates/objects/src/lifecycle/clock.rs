@@ -79,17 +79,32 @@ impl LifecycleClock {
 
     /// Returns the time of a new record. Of two clocks that disagree, it takes the later, unless this clock confirms only the
     /// earlier. `wall_ms` replaces an unknown median.
-    pub fn get_write_time(&self, median_clock: MedianClock, wall_ms: u64) -> Option<Timestamp> {
+    pub fn get_write_time(&self, median_clock: MedianClock, wall_ms: u64) -> Timestamp {
         let ClockState { time_ms, step_ms, .. } = self.state;
         let MedianClock { earliest_ms, latest_ms } = median_clock;
         let latest_ms = if latest_ms == u64::MAX { wall_ms } else { latest_ms };
-        let is_latest_wrong = latest_ms > time_ms + step_ms.max(0) as u64 + MAX_DOWNTIME_MS
+        let is_latest_wrong = time_ms > 0
+            && latest_ms > time_ms + step_ms.max(0) as u64 + MAX_DOWNTIME_MS
             && earliest_ms + MAX_CORRECTION_MS >= time_ms;
-        (time_ms > 0).then_some(Timestamp(time_ms.max(if is_latest_wrong { earliest_ms } else { latest_ms })))
+        Timestamp(time_ms.max(if is_latest_wrong { earliest_ms } else { latest_ms }))
     }
 
     /// Returns a time that has certainly passed, or 0.
     pub fn get_expiry_time_ms(&self, median_clock: MedianClock) -> u64 {
         self.state.time_ms.min(median_clock.earliest_ms).saturating_sub(MAX_CORRECTION_MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn date_record_by_later_clock_until_median_is_known() {
+        let median_clock = MedianClock { earliest_ms: 1_795_000_000_000, latest_ms: 1_800_000_000_000 };
+        let mut clock = LifecycleClock::new(ClockState::default());
+        assert!(!clock.advance_time(MonotonicTime(0), median_clock));
+        let write_time = clock.get_write_time(median_clock, median_clock.earliest_ms);
+        assert_eq!(write_time, Timestamp(median_clock.latest_ms));
     }
 }

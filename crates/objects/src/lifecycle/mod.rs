@@ -123,8 +123,10 @@ impl ObjectMachine {
     pub(crate) fn get_write_time(&self, context: &MachineContext<'_>, position: &Position) -> Timestamp {
         (self.lifecycle.clock.as_ref())
             .filter(|_| self.find_rule_settings(get_bucket_id(position)).is_some())
-            .and_then(|clock| clock.get_write_time(context.median_clock, context.now.wall_ms))
-            .unwrap_or_else(|| context.get_timestamp())
+            .map_or_else(
+                || context.get_timestamp(),
+                |clock| clock.get_write_time(context.median_clock, context.now.wall_ms),
+            )
     }
 
     /// Makes a pass start in time for whatever `change` makes due.
