@@ -284,7 +284,11 @@ mod tests {
             write_copies(&fs, directory, contents).unwrap();
             let loaded = Manifest::load(&fs, directory).unwrap();
             assert_eq!(loaded.key_bounds.0, key_bounds.0);
-            let sizes = codec::encode(&(loaded.transfer.history.tombstone_sizes, loaded.put_sizes));
+            let mut sizes = Vec::new();
+            codec::encode_stored_into(
+                &(&loaded.transfer.history.tombstone_sizes, &loaded.put_sizes),
+                &mut sizes,
+            );
             assert_eq!(sizes[..], [0, 0], "bound_bytes={bound_bytes}: expected no sizes");
         }
     }
