@@ -31,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--faults", nargs="+", default=[], help="fault scenarios (default: all)")
     add_option("--repeat", type=int, default=1, help="runs of each scenario per round")
     add_option("--slice", type=int, nargs=2, default=[0, 1], metavar=("INDEX", "COUNT"), help="part of the scenarios")
+    add_option("--memory-mib", type=int, help="memory_mib of the initial nodes of a fault run")
     add_option("--only", choices=("contract", "faults"), help="run one of the two parts")
     options = parser.parse_args()
     if not options.binary.is_file():
@@ -52,6 +53,8 @@ async def run_part(options: argparse.Namespace, node_count: int, seed: int | Non
     cluster = Cluster(options.binary.resolve(), node_count, options.base_port, directory)
     try:
         await cluster.start()
+        if options.memory_mib and seed is not None:
+            await cluster.restart_with_setting("memory_mib", options.memory_mib)
         part = probe_contract(cluster) if seed is None else run_faults(cluster, options, seed)
         violations, statistics = await part
     except RunError as error:
@@ -70,7 +73,7 @@ def run_checks() -> bool:
     configure_process()
     if not enter_namespaces():
         print("skipping the scenarios with network faults or full disks: they require root, nft and ip")
-    self_tests = unittest.defaultTestLoader.loadTestsFromName("test_checker")
+    self_tests = unittest.defaultTestLoader.loadTestsFromNames(["test_checker", "test_feature_checks"])
     results = [unittest.TextTestRunner().run(self_tests).wasSuccessful()]
     parts: list[tuple[int, int | None]] = []
     if options.only != "faults":

@@ -16,7 +16,9 @@ async def check_export(command_line: CommandLine, directory: Path, workload: Mod
         results.append(await command_line.run_command("import", str(path)))
 
     async def list_versions(name: str) -> list[Json]:
-        return await workload.list_entries("list_versions", {"bucket": name, "include_content": True}, "versions")
+        return await workload.client.list_entries(
+            "list_versions", {"bucket": name, "include_content": True}, "versions"
+        )
 
     if any(status for status, _ in results) or await list_versions(bucket) != await list_versions(restored_bucket):
         workload.report_violation("export", f"{restored_bucket} differs from {bucket}; the commands returned {results}")

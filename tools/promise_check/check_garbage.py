@@ -34,7 +34,7 @@ def index_acknowledgements(calls: list[Call]) -> tuple[dict[str, float], dict[st
 
 
 def check_garbage(calls: list[Call], blobs: dict[str, Blob]) -> Iterator[Violation]:
-    """`calls` are ordered by start time, and end with a complete listing at `min_age_ms` 0 that follows all writes."""
+    """`calls` have no scans, are ordered by start time, and end with a complete listing at `min_age_ms` 0 that follows all writes."""
     acknowledged_s, collected_s = index_acknowledgements(calls)
     unlisted_ids = {blob_id for blob_id, blob in blobs.items() if blob.released_s < math.inf}
     for call in calls:
@@ -53,3 +53,15 @@ def check_garbage(calls: list[Call], blobs: dict[str, Blob]) -> Iterator[Violati
                     yield Violation("garbage", message, [call])
     for blob_id in sorted(unlisted_ids):
         yield Violation("garbage", f"blob {blob_id} is neither referenced nor garbage: {blobs[blob_id]}")
+
+
+def check_holds(calls: list[Call], blobs: dict[str, Blob], holds: list[tuple[float, float]]) -> Iterator[Violation]:
+    """Each of `holds` is an interval in which a hold on all buckets was certainly in force."""
+    for call in calls:
+        for start_s in (start_s for start_s, end_s in holds if start_s < call.end_s < end_s):
+            for entry in call.response.get("entries", []):
+                held_blobs = (blobs.get(location["blob_id"]) for location in entry["locations"])
+                if any(blob and blob.released_s > start_s for blob in held_blobs):
+                    yield Violation(
+                        "garbage_holds", f"{entry} is listed during a hold that preceded its release", [call]
+                    )

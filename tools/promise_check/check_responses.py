@@ -1,17 +1,20 @@
 """Checks of single responses: explicit answers, error bodies and voter placement."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from history import ERROR_STATUSES, NO_RESPONSE, WRITES, Call, Json, Outage, Violation
 
 # How long after a disk has space again its shards may refuse writes.
 FREED_SPACE_DELAY_S = 5
+QUOTA_BUCKET_PREFIX = "quota-"
 OBJECT_WRITE_ERRORS = {"no_such_bucket", "request_aborted", "precondition_failed"}
 DEFINITIVE_ERRORS = {
     "put_object": OBJECT_WRITE_ERRORS,
     "delete_object": OBJECT_WRITE_ERRORS,
     "relocate_object": OBJECT_WRITE_ERRORS,
+    "update_metadata": {*OBJECT_WRITE_ERRORS, "no_such_key"},
+    "read_changes": {"cursor_expired"},
     "create_upload": {"request_aborted"},
     "put_part": {"request_aborted", "no_such_upload"},
     "complete_upload": {"request_aborted", "no_such_upload", "invalid_part", "precondition_failed"},
@@ -49,6 +52,8 @@ def check_error(call: Call, full_disks: list[Outage]) -> Iterator[Violation]:
     code = call.get_error_code()
     error = call.response.get("error", {})
     allowed_codes = {"retry_later", *DEFINITIVE_ERRORS.get(call.operation, ())}
+    if call.operation == "put_object" and call.request.get("bucket", "").startswith(QUOTA_BUCKET_PREFIX):
+        allowed_codes.add("quota_exceeded")
     if call.operation in WRITES:
         allowed_codes.add("outcome_unknown")
     if (
@@ -67,7 +72,7 @@ def check_error(call: Call, full_disks: list[Outage]) -> Iterator[Violation]:
             yield Violation("errors", "outcome_unknown lacks the write's request_id", [call])
 
 
-def check_responses(calls: list[Call], outages: list[Outage]) -> Iterator[Violation]:
+def check_responses(calls: Iterable[Call], outages: list[Outage]) -> Iterator[Violation]:
     full_disks = [outage for outage in outages if outage.is_disk_full]
     for call in calls:
         if call.status <= NO_RESPONSE:

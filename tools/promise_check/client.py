@@ -1,4 +1,4 @@
-"""An HTTP/JSON client that never retries by itself and records every call."""
+"""A client of HTTP/JSON and of gRPC's `StreamCalls` that never retries by itself and records every call."""
 
 import asyncio
 import contextlib
@@ -14,7 +14,18 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from history import DEFAULT_TIMEOUT_MS, ERROR_STATUSES, NO_RESPONSE, NOT_SENT, PROXY_ID, Call, Json, compact_record
+from history import (
+    DEFAULT_TIMEOUT_MS,
+    ERROR_STATUSES,
+    NO_RESPONSE,
+    NOT_SENT,
+    OBJECT_WRITES,
+    PROXY_ID,
+    UPLOAD_WRITES,
+    Call,
+    Json,
+    compact_record,
+)
 
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -27,6 +38,13 @@ MAX_IDLE_S = 10.0
 # Per node. Hundreds of TLS handshakes at once stall this event loop beyond the server's handshake timeout.
 MAX_HANDSHAKE_COUNT = 4
 PROXY_CALL_FRACTION = 0.25
+STREAMED_CALL_FRACTION = 0.3
+STREAMED_OPERATIONS = {
+    *OBJECT_WRITES,
+    *UPLOAD_WRITES,
+    *("get_object", "get_outcome", "relocate_object", "update_metadata"),
+    *("list_objects", "list_versions", "list_uploads", "list_parts"),
+}
 TRANSPORT_ERRORS = (OSError, TimeoutError, asyncio.IncompleteReadError)
 
 
@@ -43,6 +61,8 @@ class ClientConfig:
     definitive_timeout_s: float = 60.0
     # The HTTP address of a `zonemeta proxy`, which gets PROXY_CALL_FRACTION of the calls that name no node.
     proxy_address: str = ""
+    # Sends STREAMED_CALL_FRACTION of the eligible calls over `StreamCalls`. Requires the gRPC packages.
+    uses_streams: bool = False
 
 
 def create_tls_context(ca_directory: Path, identity_directory: Path | None) -> ssl.SSLContext:
@@ -144,6 +164,10 @@ class Client:
             node_id: asyncio.Semaphore(MAX_HANDSHAKE_COUNT) for node_id in (*self.addresses, PROXY_ID)
         }
         self.idle: dict[int, list[tuple[float, Connection]]] = defaultdict(list)
+        if config.uses_streams:
+            from stream_calls import StreamTransport
+
+            self.streams = StreamTransport(credentials)
 
     def close(self) -> None:
         self.history_file.close()
@@ -165,8 +189,10 @@ class Client:
             if not is_closed and time.monotonic() - released_s < MAX_IDLE_S:
                 return reader, writer
             writer.transport.abort()
-        address = self.config.proxy_address if node_id == PROXY_ID else self.addresses[node_id]
-        return await open_connection(address, self.tls)
+        return await open_connection(self.get_address(node_id), self.tls)
+
+    def get_address(self, node_id: int) -> str:
+        return self.config.proxy_address if node_id == PROXY_ID else self.addresses[node_id]
 
     async def send_request(
         self, operation: str, request: Json, node_id: int | None = None, listing_id: str = ""
@@ -196,14 +222,18 @@ class Client:
         self.history_file.write(call.encode_json() + "\n")
 
     async def execute_call(self, call: Call, request: Json) -> None:
-        data = encode_request(f"/v1/{call.operation}", json.dumps(request).encode())
+        is_eligible = self.config.uses_streams and call.operation in STREAMED_OPERATIONS
+        is_streamed = is_eligible and self.random.random() < STREAMED_CALL_FRACTION
         self.pending_counts[call.node_id] += 1
         try:
             async with contextlib.AsyncExitStack() as handshake_permit:
-                if self.tls:
+                if self.tls and not is_streamed:
                     await handshake_permit.enter_async_context(self.handshake_permits[call.node_id])
                 call.start_s = time.monotonic()
                 async with limit_response_time(request.get("timeout_ms", DEFAULT_TIMEOUT_MS) / 1000):
+                    if is_streamed:
+                        return await self.streams.exchange_call(self.get_address(call.node_id), call, request)
+                    data = encode_request(f"/v1/{call.operation}", json.dumps(request).encode())
                     connection = await self.acquire_connection(call.node_id)
                     await handshake_permit.aclose()
                     await self.exchange_call(call, connection, data)
@@ -242,3 +272,13 @@ class Client:
             if time.monotonic() > deadline_s:
                 raise RunError(f"no definitive response in {timeout_s} s: {call.encode_json()}")
             await asyncio.sleep(0.05)
+
+    async def list_entries(self, operation: str, request: Json, name: str) -> list[Json]:
+        """Follows the continuation tokens, and returns the lists `name` of all pages."""
+        entries = []
+        while True:
+            page = (await self.retry_until_definitive(operation, request)).response
+            entries += page.get(name, [])
+            if not (token := page.get("next_continuation_token")):
+                return entries
+            request = request | {"continuation_token": token}

@@ -7,11 +7,13 @@ import signal
 from churn_faults import MIN_NODE_COUNT, summarize_churn
 from client import Client, ClientConfig, RunError
 from cluster import Cluster
+from feature_run import RestoreTarget
 from history import Json, Violation
 from load_run import check_recorded_calls, create_buckets, read_back, read_back_model, run_load_processes
 from runbook_procedures import RunbookInjector
 
 SPLIT_INTERVAL_S = 2
+RESTORE_PORT_OFFSET = 900
 
 
 async def apply_faults(injector: RunbookInjector, options: argparse.Namespace) -> None:
@@ -45,7 +47,8 @@ async def record_and_check(
     try:
         await create_buckets(client)
         await injector.probes.find_candidates()
-        async with run_load_processes(config, directory, seed, options.rate) as is_stopped:
+        restore_target = RestoreTarget(cluster.binary, options.base_port + RESTORE_PORT_OFFSET)
+        async with run_load_processes(config, directory, seed, options.rate, restore_target) as is_stopped:
             splits = asyncio.create_task(injector.probes.split_shards(SPLIT_INTERVAL_S, is_stopped))
             await apply_faults(injector, options)
         await splits

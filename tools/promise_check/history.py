@@ -2,8 +2,10 @@
 
 import hashlib
 import json
-from collections.abc import Iterable
+import time
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +19,8 @@ PROXY_ID = 2**16
 OBJECT_WRITES = ("put_object", "delete_object")
 UPLOAD_WRITES = ("create_upload", "put_part", "complete_upload", "abort_upload")
 MAINTENANCE_WRITES = ("relocate_object", "acknowledge_garbage", "split_shard")
-WRITES = (*OBJECT_WRITES, *UPLOAD_WRITES, *MAINTENANCE_WRITES, "create_bucket", "delete_bucket")
+CONTROLLER_WRITES = ("create_bucket", "update_bucket", "delete_bucket", "release_garbage_hold")
+WRITES = (*OBJECT_WRITES, *UPLOAD_WRITES, *MAINTENANCE_WRITES, *CONTROLLER_WRITES, "update_metadata")
 ERROR_STATUSES = {
     "no_such_key": 404,
     "no_such_bucket": 404,
@@ -26,6 +29,8 @@ ERROR_STATUSES = {
     "bucket_exists": 409,
     "bucket_not_empty": 409,
     "request_aborted": 409,
+    "quota_exceeded": 409,
+    "cursor_expired": 410,
     "precondition_failed": 412,
     "retry_later": 503,
     "outcome_unknown": 504,
@@ -35,7 +40,7 @@ ERROR_STATUSES = {
 
 @dataclass(slots=True)
 class Call:
-    """One HTTP exchange. Times are CLOCK_MONOTONIC seconds, shared by all processes."""
+    """One exchange, in the form of the HTTP API. Times are CLOCK_MONOTONIC seconds, shared by all processes."""
 
     operation: str
     request: Json
@@ -50,6 +55,8 @@ class Call:
     batch_size: int = 0
     # When the request was written. It separates this client's delay from the node's in a late call.
     sent_s: float = 0
+    # Whether gRPC's `StreamCalls` carried it.
+    is_streamed: bool = False
 
     def get_error_code(self) -> str:
         return str(self.response.get("error", {}).get("code", ""))
@@ -95,10 +102,24 @@ def compact_record(body: Json) -> Json:
     return compacted
 
 
-def read_calls(paths: Iterable[Path]) -> list[Call]:
-    """Returns the calls of all `paths`, ordered by start time."""
-    calls: list[Call] = []
+def parse_time_ms(text: str) -> int:
+    return round(datetime.fromisoformat(text).timestamp() * 1000)
+
+
+def format_time_ms(time_ms: int) -> str:
+    return datetime.fromtimestamp(time_ms / 1000, UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+def get_time_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+def iterate_calls(paths: Iterable[Path]) -> Iterator[Call]:
     for path in paths:
         with path.open() as lines:
-            calls.extend(Call(**json.loads(line)) for line in lines)
-    return sorted(calls, key=lambda call: call.start_s)
+            yield from (Call(**json.loads(line)) for line in lines)
+
+
+def read_calls(paths: Iterable[Path]) -> list[Call]:
+    """Returns the calls of all `paths`, ordered by start time."""
+    return sorted(iterate_calls(paths), key=lambda call: call.start_s)

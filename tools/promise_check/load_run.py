@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import dataclasses
+import importlib.util
 import multiprocessing
 import pickle
 from collections import Counter
@@ -15,6 +17,14 @@ from check_responses import check_responses
 from checker import check_history
 from client import Client, ClientConfig, RunError
 from command_line import CommandLine
+from feature_run import (
+    DIRECTORY_NAME,
+    RestoreTarget,
+    check_feature_calls,
+    list_bucket_requests,
+    read_back_features,
+    run_feature_process,
+)
 from history import PROXY_ID, Call, Json, Outage, Violation, read_calls
 from model_workload import MODEL_BUCKETS, MODEL_STRIPE_COUNT, ModelWorkload, run_model_process
 from shard_probes import PROBE_SUFFIX
@@ -46,14 +56,17 @@ async def create_buckets(client: Client) -> None:
     requests: list[Json] = [{"bucket": name, "stripe_count": count} for name, count in STRIPE_COUNTS.items()]
     for name, is_versioned in MODEL_BUCKETS.items():
         requests.append({"bucket": name, "versioning": is_versioned, "stripe_count": MODEL_STRIPE_COUNT})
-    await send_all(client, "create_bucket", requests)
+    await send_all(client, "create_bucket", requests + list_bucket_requests())
 
 
 @contextlib.asynccontextmanager
 async def run_load_processes(
-    config: ClientConfig, directory: Path, seed: int, rate: int
+    config: ClientConfig, directory: Path, seed: int, rate: int, restore_target: RestoreTarget
 ) -> AsyncIterator[Callable[[], bool]]:
     """Runs the load, recorded in `directory`, until the block ends. Yields a function that tells whether it has."""
+    config = dataclasses.replace(config, uses_streams=importlib.util.find_spec("grpc_reflection") is not None)
+    if not config.uses_streams:
+        print("sending no call over StreamCalls: that requires the package grpcio-reflection")
     context = multiprocessing.get_context("spawn")
     stop_event = context.Event()
     processes = [
@@ -67,6 +80,8 @@ async def run_load_processes(
     (directory / "model").mkdir()
     arguments = (config, directory / "model", seed, stop_event)
     processes.append(context.Process(target=run_model_process, args=arguments, daemon=True))
+    feature_arguments = (config, directory / DIRECTORY_NAME, seed, restore_target, stop_event)
+    processes.append(context.Process(target=run_feature_process, args=feature_arguments, daemon=True))
     for process in processes:
         process.start()
     try:
@@ -100,6 +115,7 @@ async def read_back_model(config: ClientConfig, command_line: CommandLine, direc
         await check_export(command_line, directory, workload, bucket)
     client.close()
     record_path.write_bytes(pickle.dumps(workload.record))
+    await read_back_features(config, directory / DIRECTORY_NAME)
 
 
 def count_results(calls: list[Call]) -> dict[str, int]:
@@ -124,7 +140,9 @@ def check_model_calls(directory: Path, outages: list[Outage], statistics: Json) 
 def check_recorded_calls(directory: Path, outages: list[Outage], statistics: Json) -> list[Violation]:
     """Checks the calls in `directory` after both read-backs, and adds their counts to `statistics`."""
     violations = check_model_calls(directory / "model", outages, statistics)
+    violations += check_feature_calls(directory / DIRECTORY_NAME, outages, statistics)
     calls = read_calls(directory.glob("*.jsonl"))
+    statistics["streamed_call_count"] = sum(call.is_streamed for call in calls)
     statistics |= {"call_count": len(calls), "results": count_results(calls)}
     statistics["proxy_call_count"] = sum(call.node_id == PROXY_ID for call in calls)
     return violations + check_history(calls, outages)

@@ -24,6 +24,7 @@ MODEL_BUCKETS = {"model-plain": False, "model-versioned": True}
 MODEL_STRIPE_COUNT = 3
 CONCURRENT_KEY_COUNT = 24
 ROUNDS_PER_KEY = 25
+VOLUME_COUNT = 8
 
 
 @dataclass
@@ -49,7 +50,8 @@ class ModelWorkload:
 
     def build_content(self) -> Json:
         blob_ids = [self.random.randbytes(8).hex() for _ in range(2)]
-        locations = [{"volume_id": 1, "blob_id": blob_id, "offset": 0, "length": 7} for blob_id in blob_ids]
+        volume_id = self.random.randint(1, VOLUME_COUNT)
+        locations = [{"volume_id": volume_id, "blob_id": blob_id, "offset": 0, "length": 7} for blob_id in blob_ids]
         return {"size": self.random.randrange(2**40), "checksum": blob_ids[0], "locations": locations}
 
     def build_write(self, state: KeyState, is_alone: bool) -> tuple[str, Json]:
@@ -57,7 +59,8 @@ class ModelWorkload:
         content = self.build_content()
         if is_alone and state.list_locations() and self.random.random() < 0.5:
             content["locations"].append(choose(state.list_locations()))
-        condition = choose(({}, {}, {"if_version": max(state.versions, default=1)}))
+        latest_version, if_revision = max(state.versions, default=1), (state.get_record() or {}).get("revision", 1)
+        condition = choose(({}, {}, {}, {"if_version": latest_version}, {"if_revision": if_revision}))
         version = choose([*state.versions, *state.versions, 1])
         selector = choose(({}, {"version": version}))
         revision = (state.get_record(selector.get("version")) or {}).get("revision", 1)
@@ -66,6 +69,10 @@ class ModelWorkload:
             ("delete_object", choose((condition, {"version": version}))),
             ("relocate_object", {"if_revision": revision, "locations": content["locations"]} | selector),
         ] * 2
+        name, other_name = self.random.sample("mno", 2)
+        writes.append(("update_metadata", {"set": {name: content["checksum"]}, "remove": [other_name]} | condition))
+        if self.random.random() < 0.5:
+            writes.append(("delete_object", selector | {"if_latest_version": latest_version}))
         if len(state.uploads) < 2:
             writes.append(("create_upload", {}))
         for upload_id, parts in state.uploads.items():
@@ -98,22 +105,13 @@ class ModelWorkload:
             self.record.violations.append(Violation("outcomes", "request_aborted without a lookup", [final]))
         return Result(operation, request, final.response)
 
-    async def list_entries(self, operation: str, request: Json, name: str) -> list[Json]:
-        entries = []
-        while True:
-            page = (await self.client.retry_until_definitive(operation, request)).response
-            entries += page.get(name, [])
-            if not (token := page.get("next_continuation_token")):
-                return entries
-            request = request | {"continuation_token": token}
-
     async def read_key(self, bucket: str, key: str) -> tuple[list[Json], dict[int, list[Json]]]:
         listing = {"bucket": bucket, "prefix": key, "max_keys": self.random.choice((2, 1000, 1000))}
-        versions = await self.list_entries("list_versions", listing | {"include_content": True}, "versions")
+        versions = await self.client.list_entries("list_versions", listing | {"include_content": True}, "versions")
         uploads = {}
-        for upload in await self.list_entries("list_uploads", listing, "uploads"):
+        for upload in await self.client.list_entries("list_uploads", listing, "uploads"):
             request = {"bucket": bucket, "key": key, "upload_id": upload["upload_id"]}
-            uploads[upload["upload_id"]] = await self.list_entries("list_parts", request, "parts")
+            uploads[upload["upload_id"]] = await self.client.list_entries("list_parts", request, "parts")
         return versions, uploads
 
     async def check_get(self, bucket: str, key: str, state: KeyState) -> None:
@@ -127,6 +125,7 @@ class ModelWorkload:
     async def run_round(self, bucket: str, key: str) -> bool:
         """Returns False if no state of the model explains the round."""
         state, start_s = self.record.states[bucket, key], time.monotonic()
+        state.changes = []
         count = self.random.choice((1, 1, 2, 3))
         writes = [self.build_write(state, count == 1) for _ in range(count)]
         target = {"bucket": bucket, "key": key}
@@ -153,17 +152,16 @@ class ModelWorkload:
                 if is_stopped() or not await self.run_round(bucket, key):
                     break
 
-    async def collect_garbage(self, bucket: str, is_stopped: Callable[[], bool]) -> None:
-        """Acknowledges only half of each listing, so that entries outlast faults and splits."""
+    async def collect_garbage(self, bucket: str, is_stopped: Callable[[], bool], scope: Json | None = None) -> None:
+        """Acknowledges only half of each listing, so that entries outlast faults and splits. `scope` replaces `bucket`."""
         while not is_stopped():
             await asyncio.sleep(1)
-            request = {"bucket": bucket, "min_age_ms": self.random.choice((0, 1500)), "max_entries": 100}
-            entries = await self.list_entries("list_garbage", request, "entries")
+            request = (scope or {"bucket": bucket}) | {"min_age_ms": self.random.choice((0, 1500)), "max_entries": 100}
+            entries = await self.client.list_entries("list_garbage", request, "entries")
             if ids := [entry["garbage_id"] for entry in entries if self.random.random() < 0.5][:1000]:
                 await self.client.retry_until_definitive("acknowledge_garbage", {"bucket": bucket, "garbage_ids": ids})
 
-    async def read_back(self) -> None:
-        """Compares every key with its final state, and lists all remaining garbage."""
+    async def compare_states(self) -> None:
         remaining = iter(self.record.states.items())
 
         async def compare_remaining() -> None:
@@ -173,8 +171,12 @@ class ModelWorkload:
                     self.report_violation("object_model", f"key {key} ended as {json.dumps(listings)}, not {state}")
 
         await asyncio.gather(*(compare_remaining() for _ in range(CONCURRENT_KEY_COUNT)))
+
+    async def read_back(self) -> None:
+        """Compares every key with its final state, and lists all remaining garbage."""
+        await self.compare_states()
         for bucket in MODEL_BUCKETS:
-            await self.list_entries("list_garbage", {"bucket": bucket, "min_age_ms": 0}, "entries")
+            await self.client.list_entries("list_garbage", {"bucket": bucket, "min_age_ms": 0}, "entries")
 
 
 def run_model_process(config: ClientConfig, directory: Path, seed: int, stop_event: Event) -> None:

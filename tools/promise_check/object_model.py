@@ -32,6 +32,17 @@ class KeyState:
     completions: dict[int, int] = field(default_factory=dict)
     # By version, the blobs that relocations released from it, or while it or its predecessors were current.
     relocated_blob_ids: dict[int, set[str]] = field(default_factory=dict)
+    # The entries that the change feed must have for the results that were applied since the list was cleared.
+    changes: list[Json] = field(default_factory=list)
+
+    def add_change(self, change_type: str, version: int, **fields: object) -> None:
+        entry = self.versions.get(version, {})
+        change = {"type": change_type, "version": version, "is_delete_marker": entry.get("is_delete_marker", False)}
+        change |= {"is_latest": version >= max(self.versions, default=0), "record": self.get_record(version)}
+        self.changes.append(copy.deepcopy(change | fields))
+
+    def remove_replaced_version(self) -> int | None:
+        return self.versions.popitem()[0] if self.versions and not self.is_versioned else None
 
     def get_record(self, version: int | None = None) -> Json | None:
         """Returns `version`, or the latest version, unless it is absent or a delete marker."""
@@ -64,10 +75,14 @@ class KeyState:
             errors.add("precondition_failed")
         if operation == "put_object" and self.undoes_relocation([request]):
             errors.add("precondition_failed")
-        if operation == "relocate_object":
+        if "if_revision" in request:
             record = self.get_record(request.get("version"))
             if not record or record["revision"] != request["if_revision"]:
                 errors.add("precondition_failed")
+        if "if_latest_version" in request and request["if_latest_version"] != max(self.versions, default=0):
+            errors.add("precondition_failed")
+        if operation == "update_metadata" and not errors and not self.get_record():
+            errors.add("no_such_key")
         if "upload_id" in request:
             parts = self.uploads.get(request["upload_id"])
             if parts is None:
@@ -97,22 +112,26 @@ class KeyState:
 
     def put_object(self, request: Json, response: Json) -> bool:
         version, inherited_ids = response["version"], self.get_relocated_blob_ids()
-        if not self.is_versioned:
-            self.versions.clear()
+        replaced_version = self.remove_replaced_version()
         content = {name: request[name] for name in CONTENT_FIELDS}
         self.versions[version] = {"version": version, "revision": version, "is_delete_marker": False, **content}
         self.add_relocated_blob_ids(inherited_ids)
+        self.add_change("put", version, replaced_version=replaced_version)
         return self.assign_version(version)
 
     def delete_object(self, request: Json, response: Json) -> bool:
         if "version" in request:
             inherited_ids = self.get_relocated_blob_ids()
-            self.versions.pop(request["version"], None)
+            if removed := self.versions.pop(request["version"], None):
+                promoted = self.get_record() if request["version"] > max(self.versions, default=0) else None
+                fields = {"is_delete_marker": removed["is_delete_marker"], "promoted_record": promoted}
+                self.add_change("delete_version", request["version"], is_latest=False, **fields)
             self.add_relocated_blob_ids(inherited_ids)
         elif self.is_versioned:
             self.versions[response["version"]] = {"version": response["version"], "is_delete_marker": True}
-        else:
-            self.versions.clear()
+            self.add_change("delete", response["version"])
+        elif replaced_version := self.remove_replaced_version():
+            self.add_change("delete", response["version"], replaced_version=replaced_version)
         return self.assign_version(response["version"])
 
     def relocate_object(self, request: Json, response: Json) -> bool:
@@ -121,7 +140,17 @@ class KeyState:
         for version in (record["version"], None):
             self.add_relocated_blob_ids(collect_blob_ids(record) - collect_blob_ids(request), version)
         record |= {"revision": response["revision"], "locations": request["locations"]}
+        self.add_change("relocate", record["version"])
         return response["version"] == record["version"] and response["revision"] > request["if_revision"]
+
+    def update_metadata(self, request: Json, response: Json) -> bool:
+        record = self.get_record()
+        assert record
+        is_higher = response["revision"] > record["revision"]
+        kept = {name: value for name, value in record["metadata"].items() if name not in request["remove"]}
+        record |= {"revision": response["revision"], "metadata": kept | request["set"]}
+        self.add_change("update_metadata", record["version"])
+        return response["version"] == record["version"] and is_higher
 
     def create_upload(self, _request: Json, response: Json) -> bool:
         self.uploads[response["upload_id"]] = {}

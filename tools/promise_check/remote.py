@@ -27,6 +27,7 @@ from command_line import CommandLine
 from contract_security import ROLES, SecurityProber
 from entry_point import configure_process, write_report
 from faults import RECOVERY_TIMEOUT_S
+from feature_run import RestoreTarget
 from history import Json, Violation
 from load_run import check_recorded_calls, create_buckets, read_back, read_back_model, run_load_processes
 from monitor import Monitor
@@ -97,7 +98,8 @@ class Recorder:
         options, monitor = self.options, Monitor(self.client, self.probes, self.summary.timeline)
         recovered = asyncio.Event()
         polls = asyncio.gather(*(monitor.poll_health(node_id, recovered.is_set) for node_id in self.client.addresses))
-        async with run_load_processes(self.client.config, options.output_dir, options.seed, options.rate) as is_stopped:
+        arguments = (options.output_dir, options.seed, options.rate, RestoreTarget(options.binary, options.base_port))
+        async with run_load_processes(self.client.config, *arguments) as is_stopped:
             print(f"load from {time.time():.0f} to {time.time() + options.duration_s:.0f}", flush=True)
             writers = asyncio.gather(
                 monitor.probe_shards(is_stopped),
@@ -179,9 +181,10 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--proxy", type=parse_address, help="HOST:HTTPS_PORT of a proxy with the administrator role")
     add_option("--credentials", type=Path, required=True, help=f"has the directories {', '.join(ROLES)}")
     add_option("--output-dir", type=Path, required=True, help="must not exist")
-    add_option("--binary", type=Path, default=Path("target/release/zonemeta"), help="for verify, export and import")
+    add_option("--binary", type=Path, default=Path("target/release/zonemeta"), help="runs the client commands")
     add_option("--duration-s", type=float, default=60, help=f"time under load, at most {MAX_DURATION_S}")
     add_option("--rate", type=int, default=400, help="maximum scenarios started per second")
+    add_option("--base-port", type=int, default=21000, help="of the local cluster that backups are restored into")
     add_option("--seed", type=int, default=1)
     add_option = commands.add_parser("check").add_argument
     add_option("directory", type=Path, help="the output directory of `record`")
@@ -195,7 +198,7 @@ def parse_arguments() -> argparse.Namespace:
             parser.error(f"--output-dir {options.output_dir} already exists")
         if not 0 < options.duration_s <= MAX_DURATION_S:
             parser.error(f"--duration-s is {options.duration_s}; expected above 0 and at most {MAX_DURATION_S}")
-        options.binary = options.binary.resolve()
+        options.binary, options.output_dir = options.binary.resolve(), options.output_dir.resolve()
     return options
 
 
