@@ -88,15 +88,40 @@ pub(super) fn is_caused_by(change: &Change, step: &Step<'_>) -> bool {
     }
 }
 
+/// Returns the index of a write in `steps`, which are sorted by `invoked_at`, that can have caused `change` at or after
+/// `commit_time`. The choice among several can only decide whether a valid assignment is found.
+fn choose_cause(
+    change: &Change,
+    later_changes: &[&Change],
+    steps: &[&Step<'_>],
+    commit_time: MonotonicTime,
+) -> Option<usize> {
+    let mut candidates = (0..steps.len())
+        .filter(|&index| steps[index].completed_at >= commit_time && is_caused_by(change, steps[index]))
+        .peekable();
+    let first_index = *candidates.peek()?;
+    if !later_changes.iter().any(|later| is_caused_by(later, steps[first_index])) {
+        return Some(first_index);
+    }
+    // An imported version is deleted again. The later change needs the write that completes later.
+    let find_latest_commit = |later: &&Change| {
+        steps.iter().filter(|step| is_caused_by(later, step)).map(|step| step.completed_at).max()
+    };
+    let deadline = later_changes.iter().filter_map(find_latest_commit).min();
+    candidates
+        .filter(|&index| Some(steps[index].invoked_at) <= deadline)
+        .min_by_key(|&index| steps[index].completed_at)
+        .or(Some(first_index))
+}
+
 /// Assigns a write of its own to each change. A delete of what is absent, and a repeated completion, cause no change.
 fn match_writes(changes: &[&Change], steps: &[Step<'_>], has_unresolved_write: bool) -> Result<(), String> {
     let mut unmatched = Vec::from_iter(steps);
     unmatched.sort_by_key(|step| step.invoked_at);
     // The latest change so far was committed after this time.
     let mut commit_time = MonotonicTime(0);
-    for change in changes {
-        match unmatched.iter().position(|step| step.completed_at >= commit_time && is_caused_by(change, step))
-        {
+    for (change_index, change) in changes.iter().enumerate() {
+        match choose_cause(change, &changes[change_index + 1..], &unmatched, commit_time) {
             // The unresolved write may have caused it instead, so the time of this one proves nothing.
             Some(index) if has_unresolved_write => drop(unmatched.remove(index)),
             Some(index) => commit_time = commit_time.max(unmatched.remove(index).invoked_at),
@@ -196,5 +221,53 @@ pub fn check_replay<'a>(
         Ok(())
     } else {
         Err(format!("its replay gives {replayed:?}; expected {expected:?}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_protocol::{Condition, ImportedVersion};
+
+    use super::*;
+
+    fn build_write(mutation: &Mutation, [invoked_at, completed_at]: [u64; 2]) -> Step<'static> {
+        let observation = Observation::Write {
+            condition: Condition::None,
+            mutation: mutation.clone(),
+            result: WriteResult::Committed { version: 0, revision: 0 },
+            is_marker_deleted: None,
+        };
+        Step { observation, invoked_at: MonotonicTime(invoked_at), completed_at: MonotonicTime(completed_at) }
+    }
+
+    #[test]
+    fn match_two_deletes_of_one_version_in_any_order_that_their_times_permit() {
+        let changes = [ChangeType::DeleteVersion, ChangeType::Delete].map(|change_type| Change {
+            bucket: "bucket".into(),
+            bucket_id: BucketId(1),
+            key: "key".into(),
+            change_type,
+            version: 0,
+            committed_at: Timestamp(0),
+            record: None,
+            modified_at: Timestamp(0),
+            revision: 0,
+            is_latest: false,
+            is_delete_marker: true,
+            replaced_version: None,
+            promoted_record: None,
+        });
+        let import =
+            Mutation::Import(Box::new(ImportedVersion { is_delete_marker: true, ..Default::default() }));
+        let is_accepted = |delete_times: [[u64; 2]; 2]| {
+            let [first, second] =
+                delete_times.map(|times| build_write(&Mutation::DeleteVersion { version: 0 }, times));
+            let steps = [first, second, build_write(&import, [40, 50])];
+            match_writes(&[&changes[0], &changes[1], &changes[0]], &steps, false).is_ok()
+        };
+        assert!(is_accepted([[10, 90], [20, 30]]));
+        assert!(is_accepted([[10, 90], [60, 70]]));
+        assert!(!is_accepted([[10, 35], [20, 30]]), "both deletes precede the import");
+        assert!(!is_accepted([[55, 90], [60, 70]]), "both deletes follow the import");
     }
 }
