@@ -1,5 +1,7 @@
 """A client of the zonemeta object metadata store."""
 
+import pkgutil
+
 from zonemeta.client import Client, generate_request_id
 from zonemeta.errors import (
     CursorExpired,
@@ -25,6 +27,9 @@ from zonemeta.types import (
     UpdateMetadata,
     Written,
 )
+
+# Stubs that protoc generates from `metadata.proto` are the package `zonemeta.v1`, in another directory of `sys.path`.
+__path__ = pkgutil.extend_path(__path__, __name__)
 
 __all__ = [
     "Client",
