@@ -11,7 +11,8 @@ groups:
           sum(zonemeta_leaderless_replicas and zonemeta_ready == 1) > 0
           or sum(zonemeta_unreported_shards) > 0
           or avg(zonemeta_controller_silent) > 0.5
-        for: 15s
+        # Above the scrape interval, because one scrape can fall into a normal failover.
+        for: 75s
         labels: {severity: critical}
         annotations: {summary: "Some shards have no leader. `zonemeta status` lists them."}
       - alert: ZonemetaZoneDown

@@ -41,6 +41,7 @@ CASES = {
     "stopped_zone_with_ready_proxy": ({3: STOPPED, 6: STOPPED, PROXY_ID: {"zonemeta_ready": ONE}}, ["ZoneDown"]),
     "unready_proxy": ({PROXY_ID: {"zonemeta_ready": ZERO}}, []),
     "leaderless_shard": ({1: HEALTHY | {"zonemeta_leaderless_replicas": ONE}}, ["ShardsUnavailable"]),
+    "scrape_during_failover": ({1: HEALTHY | {"zonemeta_leaderless_replicas": "0+0x2 9 0+0x5"}}, []),
     "unreported_shard": ({1: HEALTHY | {"zonemeta_unreported_shards": ONE}}, ["ShardsUnavailable"]),
     "two_stopped_zones": (
         {1: ISOLATED, 4: ISOLATED} | dict.fromkeys([2, 3, 5, 6], STOPPED),
