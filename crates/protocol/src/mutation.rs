@@ -228,6 +228,11 @@ pub enum WriteFailure {
     HoldEnded,
 }
 
+/// Explains [`WriteFailure::MayBeCollected`] for a key that was never deleted.
+pub const UNRECORDED_DELETES_NOTE: &str = "A key that was never deleted is refused too if the cluster cannot rule out a \
+    delete: after many deletes in its stripe, after a bucket of this name was deleted, or in a bucket that predates the \
+    upgrade to 0.3.0";
+
 impl WriteFailure {
     /// `upload_id` is the one that the write names, if any.
     pub fn build_error(self, key: &str, upload_id: u64) -> Error {
@@ -268,8 +273,7 @@ impl WriteFailure {
                 ErrorCode::PreconditionFailed,
                 format!(
                     "this version of key {key:?} may have been deleted and its bytes collected; set restore_deleted \
-                     if its locations hold their bytes. Release 0.2.0 recorded no deletes, so every import needs \
-                     that, except into a bucket that is created after `zonemeta admin upgrade`"
+                     if its locations hold their bytes. {UNRECORDED_DELETES_NOTE}"
                 ),
             ),
         };

@@ -88,7 +88,9 @@ impl<'de> Deserialize<'de> for Timestamp {
             return u64::deserialize(deserializer).map(Timestamp);
         }
         let time: jiff::Timestamp = String::deserialize(deserializer)?.parse().map_err(de::Error::custom)?;
-        u64::try_from(time.as_millisecond()).map(Timestamp).map_err(de::Error::custom)
+        let describe_error =
+            |_| de::Error::custom(format_args!("the time is {time}; expected 1970 or later"));
+        u64::try_from(time.as_millisecond()).map(Timestamp).map_err(describe_error)
     }
 }
 

@@ -131,8 +131,8 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         let message = format!(
             "imported {imported_count} objects, skipped {skipped_count}, and refused {refused_count} that may have \
              been deleted and their bytes collected; pass --restore-deleted if their locations hold their bytes. \
-             Release 0.2.0 recorded no deletes, so every import needs that, except into a bucket that is created after \
-             `zonemeta admin upgrade`"
+             {}",
+            zonemeta_protocol::UNRECORDED_DELETES_NOTE
         );
         return Err(Error::new(ErrorCode::PreconditionFailed, message).into());
     }
