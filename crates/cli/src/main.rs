@@ -27,6 +27,7 @@ mod recover;
 mod scan;
 mod session;
 mod status;
+mod top;
 mod upgrade;
 mod uploads;
 mod verify;
@@ -127,6 +128,8 @@ enum AdminCommand {
     Resume(membership::ModeArguments),
     /// Print each node's replicas and load, and the changes in progress
     Plan(placement::PlanArguments),
+    /// Print the buckets and keys with the most requests
+    Top(top::TopArguments),
     /// Print or change the settings of repair, balancing and retention
     Configure(configure::ConfigureArguments),
     /// List, create, renew and release the holds that keep the bytes of backups from being collected
@@ -221,6 +224,9 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         }
         Command::Admin(AdminCommand::Plan(arguments)) => {
             placement::print_plan(&session.await?, &arguments).await
+        }
+        Command::Admin(AdminCommand::Top(arguments)) => {
+            top::print_hot_keys(&session.await?, &arguments).await
         }
         Command::Admin(AdminCommand::Configure(arguments)) => {
             configure::configure_cluster(&session.await?, &arguments).await

@@ -120,6 +120,11 @@ impl Client {
         execute_typed!(self, Operation::GetStatus, Output::Status)
     }
 
+    /// Returns the keys and buckets with the most recent requests. Requires the administrator's role.
+    pub async fn get_hot_keys(&self) -> Result<zonemeta_protocol::HotKeys, Error> {
+        execute_typed!(self, Operation::GetHotKeys, Output::HotKeys).map(|hot_keys| *hot_keys)
+    }
+
     /// Returns the shard that starts at `key`.
     pub async fn split_shard(&self, bucket: &str, key: &str) -> Result<ShardId, Error> {
         let operation = Operation::SplitShard { bucket: bucket.to_owned(), key: key.to_owned() };

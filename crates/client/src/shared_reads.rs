@@ -12,6 +12,7 @@ use crate::keys::OperationKey;
 pub(crate) enum SharedRead {
     Status,
     Placement,
+    HotKeys,
 }
 
 impl SharedRead {
@@ -19,6 +20,7 @@ impl SharedRead {
     pub fn from_operation(operation: &Operation) -> Option<SharedRead> {
         match operation {
             Operation::GetStatus => Some(SharedRead::Status),
+            Operation::GetHotKeys => Some(SharedRead::HotKeys),
             Operation::CallShard { .. }
                 if *operation == PlacementRequest::GetStatus { change: None }.into() =>
             {
@@ -38,7 +40,7 @@ struct Readers {
 }
 
 #[derive(Default)]
-pub(crate) struct SharedReads([Readers; 2]);
+pub(crate) struct SharedReads([Readers; 3]);
 
 impl SharedReads {
     /// Returns whether the operation starts now.

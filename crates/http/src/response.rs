@@ -42,6 +42,7 @@ pub enum SuccessBody {
         shard_id: ShardId,
     },
     Status(ClusterStatus),
+    HotKeys(Box<zonemeta_protocol::HotKeys>),
     Verification(ShardVerification),
     Placement(Box<PlacementStatus>),
     Reply(Box<Reply>),
@@ -173,6 +174,7 @@ impl SuccessBody {
             Output::Outcome(outcome) => SuccessBody::Outcome(outcome),
             Output::Shard(shard_id) => SuccessBody::Shard { shard_id },
             Output::Status(status) => SuccessBody::Status(status),
+            Output::HotKeys(hot_keys) => SuccessBody::HotKeys(hot_keys),
             Output::Verification(verification) => SuccessBody::Verification(verification),
             Output::Reply(reply) => match reply.get_placement_status() {
                 Some(status) => SuccessBody::Placement(Box::new(status.clone())),

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use zonemeta_liveness::{LivenessView, WorkerReport};
 use zonemeta_protocol::{Error, Flow, MonotonicTime, NodeId, Operation, Output, Request, Response, ShardId};
-use zonemeta_replication::{ChildReplica, JobOutput, ReadOutput, ReplicaId};
+use zonemeta_replication::{ChildReplica, JobOutput, ReadOutput, ReplicaId, ReplyId};
 use zonemeta_storage::{BlockReads, DiskSpace, Engine, LogPosition, RingTask, StorageError, StorageResult};
 
 use crate::PeerFrame;
@@ -167,11 +167,28 @@ pub(crate) fn catch_damage<T>(result: StorageResult<T>) -> StorageResult<Option<
 
 /// An `output` is from [`catch_damage`].
 pub(crate) enum JobResult {
-    Read { shard_id: ShardId, service_id: u64, output: Option<ReadOutput>, permit: Option<ReadPermit> },
-    WorkLimitExceeded { job: Box<RequestJob>, permit: Option<ReadPermit> },
+    Read {
+        shard_id: ShardId,
+        service_id: u64,
+        /// The request that waits for the read.
+        reply_id: Option<ReplyId>,
+        output: Option<ReadOutput>,
+        permit: Option<ReadPermit>,
+    },
+    WorkLimitExceeded {
+        job: Box<RequestJob>,
+        permit: Option<ReadPermit>,
+    },
     LongRead(Flow, Box<JobResult>),
-    BulkRead { started_at: MonotonicTime, result: Box<JobResult> },
-    Replica { shard_id: ShardId, replica_id: ReplicaId, output: Option<JobOutput> },
+    BulkRead {
+        started_at: MonotonicTime,
+        result: Box<JobResult>,
+    },
+    Replica {
+        shard_id: ShardId,
+        replica_id: ReplicaId,
+        output: Option<JobOutput>,
+    },
     CheckpointFlushed,
     RecoveryFlushed(Vec<ChildReplica>),
     DiskSpace(DiskSpace),

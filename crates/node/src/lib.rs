@@ -8,6 +8,7 @@ mod bulk_reads;
 mod catalog_file;
 mod checkpoint;
 mod core_speed;
+mod diagnosis;
 mod disk;
 mod effect;
 mod flow_control;
@@ -33,6 +34,7 @@ mod worker_balance;
 
 pub use admission::{AdmissionFilter, AdmissionLimit};
 pub use core_speed::CoreSpeedEstimator;
+pub use diagnosis::{RequestKind, SlowRequest, SlowRequests};
 pub use disk::Disk;
 pub use effect::*;
 pub use format_migration::find_unmigrated_map;

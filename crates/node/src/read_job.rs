@@ -81,8 +81,15 @@ impl RequestJob {
     }
 
     pub fn build_result(self, build_output: impl FnOnce(RequestRead) -> ReadOutput) -> JobResult {
-        let (shard_id, service_id) = (self.flow.shard_id, self.service_id);
-        JobResult::Read { shard_id, service_id, output: Some(build_output(self.read)), permit: None }
+        let (shard_id, service_id, reply_id) =
+            (self.flow.shard_id, self.service_id, Some(self.read.reply_id));
+        JobResult::Read {
+            shard_id,
+            service_id,
+            reply_id,
+            output: Some(build_output(self.read)),
+            permit: None,
+        }
     }
 }
 

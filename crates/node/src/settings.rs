@@ -46,11 +46,15 @@ pub struct NodeSettings {
     /// The requests that a worker evaluates per round, in units of one cached get. At least 1. Longer rounds
     /// make larger batches under overload, and delay peer frames more.
     pub round_cost: usize,
+    /// From this latency on, [`crate::Worker::take_slow_requests`] reports a request.
+    pub slow_request_threshold: Duration,
     pub log: LogOptions,
     pub replication: ReplicationSettings,
 }
 
 impl NodeSettings {
+    pub const DEFAULT_SLOW_REQUEST_THRESHOLD: Duration = Duration::from_millis(250);
+
     /// Returns the size of the unreleased log at which the node stops admitting writes.
     pub(crate) fn compute_max_replay_bytes(&self) -> u64 {
         self.checkpoint_bytes.saturating_mul(3).max(self.min_replay_bytes)
@@ -77,6 +81,7 @@ impl NodeSettings {
             min_free_bytes: None,
             busy_message_count: 150,
             round_cost: 1024,
+            slow_request_threshold: NodeSettings::DEFAULT_SLOW_REQUEST_THRESHOLD,
             log: LogOptions::default(),
             replication: ReplicationSettings::default(),
         }

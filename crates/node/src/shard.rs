@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use zonemeta_protocol::{MonotonicTime, Rejection, ShardLoad, ShardRequest};
 use zonemeta_replication::row_sizes::estimate_range_bytes;
-use zonemeta_replication::{ConfirmationRound, LeaderHint, ReadOutput, Replica, ReplicaContext, RoundStatus};
+use zonemeta_replication::{
+    ConfirmationRound, LeaderHint, ReadOutput, Replica, ReplicaContext, ReplyId, RoundStatus,
+};
 use zonemeta_storage::StorageResult;
 
 use crate::admission::{Arrival, Caller, EffectBuffer, TARGET_QUEUE_DELAY};
@@ -201,13 +203,14 @@ impl Shard {
         context: &ReplicaContext,
         effect_buffer: &mut EffectBuffer,
         service_id: u64,
+        reply_id: Option<ReplyId>,
         output: ReadOutput,
     ) -> StorageResult<()> {
         self.drop_stale_service(effect_buffer);
         let Some(service) = self.service.as_mut().filter(|service| service.id == service_id) else {
             return Ok(());
         };
-        service.handle_read_output(context, &self.replica, effect_buffer, output)
+        service.handle_read_output(context, &self.replica, effect_buffer, reply_id, output)
     }
 
     /// Counts requests for which the worker had no processor time.

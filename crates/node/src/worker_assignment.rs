@@ -101,7 +101,9 @@ impl WorkerAssignment {
                 self.find_shard_worker(order.shard_id)
             }
             RequestBody::RecoverOldRows(order) => self.find_shard_worker(order.descriptor.id),
-            RequestBody::GetReplicas { worker_index } => *worker_index as usize % self.worker_count,
+            RequestBody::GetReplicas { worker_index } | RequestBody::GetHotKeys { worker_index } => {
+                *worker_index as usize % self.worker_count
+            }
             RequestBody::Execute(_)
             | RequestBody::Ping
             | RequestBody::ExchangeRegistry(_)

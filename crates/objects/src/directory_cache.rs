@@ -93,11 +93,12 @@ impl DirectoryCache {
         // A name has at least its slash.
         let (mut entries, mut names) =
             (Vec::with_capacity(max_entries.min(names.len())), names.split_inclusive('/'));
-        entries.extend(names.by_ref().take(max_entries).map(|name| {
-            let mut text = PrefixText::from_str(&prefix);
-            text.push_str(name);
-            ListEntry::CommonPrefix(text)
-        }));
+        entries.extend(
+            names
+                .by_ref()
+                .take(max_entries)
+                .map(|name| ListEntry::CommonPrefix(PrefixText::from_parts(&prefix, name))),
+        );
         let reached = Position(match names.next() {
             Some(name) => position.iter().copied().chain(encode_name(name)).collect(),
             None => [position, &directory.end].concat().into(),

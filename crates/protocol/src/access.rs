@@ -45,6 +45,7 @@ impl RequestBody {
             | RequestBody::GetReplicas { .. } => Access::Read,
             RequestBody::InspectReplica { .. }
             | RequestBody::GetRecoveryState
+            | RequestBody::GetHotKeys { .. }
             | RequestBody::GetOutageId { .. }
             | RequestBody::GetClusterVersion => Access::Inspect,
             RequestBody::RecoverReplica(_)

@@ -3,6 +3,7 @@
 use crate::Error;
 
 pub const MAX_KEY_BYTES: usize = 1024;
+pub const MAX_BUCKET_NAME_BYTES: usize = 63;
 pub const MAX_CHECKSUM_BYTES: usize = 64;
 pub const MAX_BLOB_ID_BYTES: usize = 64;
 /// Keys plus values of one record.
@@ -78,7 +79,7 @@ pub fn validate_key(key: &str) -> Result<(), Error> {
 
 /// Applies the bucket naming rules of S3.
 pub fn validate_bucket_name(name: &str) -> Result<(), Error> {
-    validate_range("bucket name length in bytes", name.len(), 3, 63)?;
+    validate_range("bucket name length in bytes", name.len(), 3, MAX_BUCKET_NAME_BYTES)?;
     let is_alphanumeric = |byte: &u8| byte.is_ascii_lowercase() || byte.is_ascii_digit();
     let bytes = name.as_bytes();
     let is_valid = bytes.iter().all(|byte| is_alphanumeric(byte) || matches!(byte, b'.' | b'-'))

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ControlResponse, Location, ObjectSummary, Record, Reply, Timestamp, Uuid, encode_key,
+    ControlResponse, Location, ObjectSummary, PrefixText, Record, Reply, Timestamp, Uuid, encode_key,
     estimate_location_bytes,
 };
 
@@ -24,9 +24,6 @@ pub enum ScanKind {
     /// Returns [`crate::Reply::RemainingRows`] instead of entries.
     RemainingRows,
 }
-
-/// Every stripe may return the same prefixes, so a typical one needs no allocation.
-pub type PrefixText = smallstr::SmallString<[u8; 64]>;
 
 /// One version or delete marker of a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,6 +157,9 @@ impl Reply {
             }
             Reply::Replicas { replicas, .. } => {
                 sum_sizes(replicas, |replica| get_range_bytes(&replica.descriptor))
+            }
+            Reply::HotKeys { hot_keys, .. } => {
+                sum_sizes(&hot_keys.keys, |key| key.key.len()) + size_of_val(&hot_keys.buckets[..])
             }
             Reply::CachedBucket(Some(entry)) => get_entry_bytes(entry),
             Reply::CachedBuckets(entries) => sum_sizes(entries, get_entry_bytes),

@@ -41,6 +41,8 @@ pub enum Feature {
     /// `update_bucket`, and the descriptors in a reconciliation.
     BucketSettings,
     BulkScans,
+    /// It needs the names of bucket IDs.
+    HotKeys,
     /// The usage counters of shards, and quotas.
     Usage,
     /// Also the commit clock in a shard's machine state.

@@ -94,6 +94,10 @@ pub enum RequestBody {
     QueryCatalog(crate::CatalogQuery),
     /// From the controller, for a node whose next report is delayed. Returns `Done`.
     AnnounceCatalogVersion(u64),
+    /// Returns `HotKeys` for the shards of one worker, numbered from 0. Refused below cluster version 7.
+    GetHotKeys {
+        worker_index: u32,
+    },
 }
 
 /// The most positions in a [`RequestBody::GetShards`].
@@ -210,6 +214,10 @@ pub enum Reply {
     BulkPage(Box<crate::BulkPage>),
     ShardUsage(Box<crate::ShardUsage>),
     UsagePage(Box<crate::UsagePage>),
+    HotKeys {
+        worker_count: u32,
+        hot_keys: Box<crate::HotKeys>,
+    },
 }
 
 /// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not

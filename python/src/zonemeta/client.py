@@ -411,6 +411,10 @@ class Client:
     def get_status(self) -> types.ClusterStatus:
         return self._execute_read("get_status", types.ClusterStatus)
 
+    def get_hot_keys(self) -> types.HotKeys:
+        """Requires the administrator's role."""
+        return self._execute_read("get_hot_keys", types.HotKeys)
+
     def _paginate_listing(self, operation: str, page_type: type[PageType], /, **body: Any) -> Iterator[PageType]:
         while True:
             yield (page := self._execute_read(operation, page_type, **body))

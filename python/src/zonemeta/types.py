@@ -301,3 +301,29 @@ class ClusterStatus(Struct):
     nodes: list[NodeStatus]
     controller: ShardStatus
     shards: list[ShardStatus]
+
+
+class HotKey(Struct):
+    bucket: str | None
+    bucket_id: int
+    key: str
+    shard_id: int
+    node_id: int
+    read_count: int
+    write_count: int
+
+
+class HotBucket(Struct):
+    bucket: str | None
+    bucket_id: int
+    read_count: int
+    write_count: int
+    scan_count: int
+    rejection_count: int
+
+
+class HotKeys(Struct):
+    window_s: int
+    keys: list[HotKey]
+    buckets: list[HotBucket]
+    missing_nodes: list[int]

@@ -17,6 +17,7 @@ mod forward;
 pub(crate) mod garbage;
 mod garbage_filter;
 mod holds;
+mod hot_keys;
 mod list;
 mod locate;
 pub(crate) mod object;

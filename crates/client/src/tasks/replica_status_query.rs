@@ -13,7 +13,7 @@ use crate::routing::call::{CallRequest, CallResult};
 /// Short, so that the status is available during a zone loss. It covers a dial with a TLS handshake.
 pub(super) const QUERY_OPTIONS: Options = Options::with_single_attempt(Duration::from_millis(300));
 /// Bounds the requests that one node's reply can cause.
-const MAX_WORKER_COUNT: u32 = 4096;
+pub(super) const MAX_WORKER_COUNT: u32 = 4096;
 
 /// A call's tag is its node ID.
 #[derive(Default)]

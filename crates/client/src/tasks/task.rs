@@ -19,6 +19,7 @@ use super::event::{Event, Step};
 use super::forward::forward_operation;
 use super::garbage::{AcknowledgeTask, ListGarbageTask};
 use super::holds::HoldTask;
+use super::hot_keys::HotKeysTask;
 use super::list::ListTask;
 use super::locate::LocateTask;
 use super::object::ObjectTask;
@@ -62,6 +63,7 @@ pub(crate) enum Task {
     Deletion(DeletionTask),
     Split(SplitTask),
     Status(StatusTask),
+    HotKeys(Box<HotKeysTask>),
     Verification(VerificationTask),
 }
 
@@ -194,6 +196,7 @@ impl Task {
             }
             Operation::SplitShard { bucket, key } => Task::Split(SplitTask::new(bucket, key)),
             Operation::GetStatus => Task::Status(StatusTask::default()),
+            Operation::GetHotKeys => Task::HotKeys(Box::default()),
             Operation::VerifyShard { shard_id } => Task::Verification(VerificationTask::new(shard_id)),
         }
     }
@@ -233,6 +236,7 @@ impl Task {
             Task::Deletion(task) => task.handle_event(context, event),
             Task::Split(task) => task.handle_event(context, event),
             Task::Status(task) => task.handle_event(context, event),
+            Task::HotKeys(task) => task.handle_event(context, event),
             Task::Verification(task) => task.handle_event(context, event),
         }
     }

@@ -2,6 +2,9 @@
 // Text from the cluster is only ever appended as text nodes.
 
 const POLL_INTERVAL_MS = 2000;
+// Each poll of the hot keys goes to every node.
+const HOT_KEY_INTERVAL_MS = 10_000;
+const MAX_HOT_ROWS = 10;
 const REQUEST_TIMEOUT_MS = 3000;
 const HISTORY_DURATION_MS = 5 * 60_000;
 const CHART_WIDTH = 1000;
@@ -254,10 +257,54 @@ function renderStatus(status) {
   replaceContent("updated", `Updated ${new Date().toLocaleTimeString()}`);
 }
 
+// Escapes the characters that are invisible, or that reorder the text around them.
+function escapeControls(text) {
+  return text.replace(/[\p{Cc}\p{Bidi_Control}\u2028\u2029]/gu, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
+}
+
+// A column has its title and a function that formats a row. The first `nameCount` columns are users' text.
+function createHotTable(rows, nameCount, columns) {
+  const createRow = (tag, getText) =>
+    createElement("tr", "", ...columns.map((column, index) => createElement(tag, index < nameCount ? "name" : "", getText(column))));
+  const header = createElement("thead", "", createRow("th", ([title]) => title));
+  const body = createElement("tbody", "", ...rows.slice(0, MAX_HOT_ROWS).map((row) => createRow("td", ([, format]) => format(row))));
+  return createElement("div", "table", createElement("table", "", header, body));
+}
+
+function renderHotKeys({ error, window_s, buckets, keys, missing_nodes }) {
+  if (error) {
+    replaceContent("hot-tables");
+    return replaceContent("hot-note", error.code === "permission_denied" ? "Only for the administrator role" : error.message);
+  }
+  const buildRateColumn = (title, field) => [title, (row) => formatRate(row[field] / window_s)];
+  const bucketColumn = ["Bucket", (row) => row.bucket ?? `(ID ${row.bucket_id})`];
+  const rateColumns = [buildRateColumn("Reads/s", "read_count"), buildRateColumn("Writes/s", "write_count")];
+  replaceContent(
+    "hot-tables",
+    createHotTable(buckets, 1, [bucketColumn, ...rateColumns, buildRateColumn("Scans/s", "scan_count"), buildRateColumn("Rejected/s", "rejection_count")]),
+    createHotTable(keys, 2, [bucketColumn, ["Key", (row) => escapeControls(row.key)], ...rateColumns, ["Node", (row) => row.node_id], ["Shard", (row) => row.shard_id]]),
+  );
+  const omission = missing_nodes.length > 0 ? `, without ${missing_nodes.length} nodes that did not answer` : "";
+  replaceContent("hot-note", `Estimated from samples of the last ${window_s} s${omission}`);
+}
+
+// Throws if the node does not answer.
+function sendRequest(name) {
+  const body = JSON.stringify({ timeout_ms: REQUEST_TIMEOUT_MS });
+  return fetch(`v1/${name}`, { method: "POST", body, signal: AbortSignal.timeout(2 * REQUEST_TIMEOUT_MS) });
+}
+
+async function pollHotKeys() {
+  if (!document.hidden) {
+    const result = sendRequest("get_hot_keys").then((response) => response.json());
+    renderHotKeys(await result.catch(() => ({ error: { message: "This node does not answer" } })));
+  }
+  setTimeout(pollHotKeys, document.hidden ? POLL_INTERVAL_MS : HOT_KEY_INTERVAL_MS);
+}
+
 // Returns null if the node answers with an error, and throws if it does not answer.
 async function callOperation(name) {
-  const body = JSON.stringify({ timeout_ms: REQUEST_TIMEOUT_MS });
-  const response = await fetch(`v1/${name}`, { method: "POST", body, signal: AbortSignal.timeout(2 * REQUEST_TIMEOUT_MS) });
+  const response = await sendRequest(name);
   return response.ok ? response.json() : null;
 }
 
@@ -319,3 +366,4 @@ filterInput.value = new URLSearchParams(location.search).get("filter") ?? "";
 filterInput.addEventListener("input", renderNodes);
 renderColumns();
 pollStatus();
+pollHotKeys();

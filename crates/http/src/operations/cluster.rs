@@ -1,6 +1,9 @@
 //! The operations on shards and nodes.
 
-use zonemeta_protocol::{ClusterStatus, NodeStatus, Operation, PlacementRequest, ShardId, ShardStatus};
+use zonemeta_protocol::{
+    BucketId, ClusterStatus, HotBucket, HotKey, HotKeys, NodeStatus, Operation, PlacementRequest, ShardId,
+    ShardStatus,
+};
 
 use super::define_endpoints;
 use crate::grpc::{convert_fields, convert_values, proto};
@@ -10,6 +13,7 @@ define_endpoints! {
     "locate_key"(LocateKeyRequest), LocateKey -> Shard: Shard { shard_id } => shard_id;
     "split_shard"(SplitShardRequest), SplitShard -> Shard: Shard { shard_id } => shard_id;
     "get_status"(GetStatusRequest), GetStatus -> ClusterStatus: Status(status) => status;
+    "get_hot_keys"(GetHotKeysRequest), GetHotKeys -> HotKeys: HotKeys(hot_keys) => *hot_keys;
     "get_placement"(GetPlacementRequest);
 }
 
@@ -21,7 +25,10 @@ define_request! { json_only GetPlacementRequest {} => Operation::from(PlacementR
 
 define_request! { GetStatusRequest {} => Operation::GetStatus }
 
+define_request! { GetHotKeysRequest {} => Operation::GetHotKeys }
+
 convert_values! {
+    BucketId => u32: |id| id.0;
     ShardId => proto::Shard: |id| proto::Shard { shard_id: id.0 };
     ShardStatus => Option<proto::ShardStatus>: |status| Some(status.convert()?);
 }
@@ -32,4 +39,7 @@ convert_fields! {
         id, leader, successor, voters, learners, standbys, awaited_nodes, repair_bytes, repair_time_s
     }
     ClusterStatus => proto::ClusterStatus { nodes, controller, shards }
+    HotKey => proto::HotKey { bucket, bucket_id, key, shard_id, node_id, read_count, write_count }
+    HotBucket => proto::HotBucket { bucket, bucket_id, read_count, write_count, scan_count, rejection_count }
+    HotKeys => proto::HotKeys { window_s, keys, buckets, missing_nodes }
 }

@@ -30,6 +30,7 @@ pub(crate) use self::request_queue::{QueueDecision, RequestQueue, estimate_cost}
 pub(crate) use self::window::Sample;
 use self::window::Window;
 use crate::bulk_reads::BulkReads;
+use crate::diagnosis::{RequestKind, RequestSampler, RequestTimes, SlowRequestTracker};
 use crate::{ConnectionId, Effect};
 
 /// Mutations hold their budget until they commit. At 10,000 small writes per second this lasts about one
@@ -91,7 +92,8 @@ pub(crate) struct Caller {
     pub charge: Charge,
     pub is_mutation: bool,
     pub is_bulk_scan: bool,
-    received_at: MonotonicTime,
+    kind: Option<RequestKind>,
+    pub times: RequestTimes,
     /// Whether the charge is in the mutation budget, and not in the read budget.
     is_new_mutation: bool,
     /// The caller's entry in [`EffectBuffer::write_hashes`].
@@ -121,6 +123,8 @@ pub(crate) struct EffectBuffer {
     pub traffic: Traffic,
     /// Since the start, indexed by [`AdmissionLimit`].
     pub rejection_counts: [u64; AdmissionLimit::LABELS.len()],
+    pub sampler: RequestSampler,
+    pub slow_requests: SlowRequestTracker,
     read_jobs: Window,
     /// Its samples are proposals, because a retry can be answered without waiting for a commit.
     pub mutation_bytes: Window,
@@ -144,7 +148,7 @@ pub(crate) struct EffectBuffer {
 }
 
 impl EffectBuffer {
-    pub fn new() -> EffectBuffer {
+    pub fn new(slow_request_threshold: Duration) -> EffectBuffer {
         EffectBuffer {
             effects: Vec::new(),
             bulk_reads: BulkReads::default(),
@@ -154,6 +158,8 @@ impl EffectBuffer {
             request_interval_ms: 0,
             traffic: Traffic::default(),
             rejection_counts: Default::default(),
+            sampler: RequestSampler::new(),
+            slow_requests: SlowRequestTracker { threshold: slow_request_threshold, requests: None },
             read_jobs: Window::new(READ_JOB_COUNTS, TARGET_READ_DELAY),
             mutation_bytes: Window::new(MIN_MUTATION_BYTES..=MAX_MUTATION_BYTES, TARGET_QUEUE_DELAY),
             read_bytes: Budget::default(),
@@ -228,7 +234,8 @@ impl EffectBuffer {
         Some(Caller {
             connection,
             request_id,
-            received_at: arrival.received_at,
+            kind: RequestKind::from_request(&arrival.request),
+            times: RequestTimes::new(arrival.received_at, now),
             charge,
             is_mutation,
             is_bulk_scan: matches!(arrival.request, ShardRequest::BulkScan(_)),
@@ -239,6 +246,7 @@ impl EffectBuffer {
 
     pub fn reject_request(&mut self, arrival: &Arrival, limit: AdmissionLimit) {
         self.rejection_counts[limit as usize] += 1;
+        self.sampler.record_rejections(self.now, arrival.flow.bucket_id, 1);
         let rejection = if limit == AdmissionLimit::Queue { QUEUE_REJECTION } else { BUDGET_REJECTION };
         self.send_timed_response(arrival.connection, arrival.request_id, arrival.received_at, Err(rejection));
     }
@@ -275,7 +283,7 @@ impl EffectBuffer {
         if result.is_ok() && caller.charge.flow.bucket_id != BucketId(0) {
             let histogram =
                 if caller.is_mutation { &mut self.traffic.writes } else { &mut self.traffic.reads };
-            histogram.record_latency(self.now - caller.received_at);
+            histogram.record_latency(self.now - caller.times.received_at);
         }
         if let Some(hash) = caller.write_hash {
             self.write_hashes.remove(&hash);
@@ -296,7 +304,13 @@ impl EffectBuffer {
                 self.response_charges.push(charge);
             }
         }
-        self.send_timed_response(caller.connection, caller.request_id, caller.received_at, result);
+        let Caller { connection, request_id, charge: Charge { flow, .. }, kind, times, .. } = caller;
+        if self.now >= times.received_at + self.slow_requests.threshold
+            && let Some(kind) = kind
+        {
+            self.slow_requests.record_request(self.now, (connection, flow, kind), times, &result);
+        }
+        self.send_timed_response(connection, request_id, times.received_at, result);
     }
 
     pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
@@ -391,7 +405,7 @@ pub(crate) mod tests {
     /// Offers mutations that commit at once for one second, and returns how many are admitted from a bucket
     /// that sends 100 per millisecond and from one that sends 0.1.
     fn count_admitted_mutations(write_pressure: f64) -> [usize; 2] {
-        let (mut effect_buffer, mut counts) = (EffectBuffer::new(), [0; 2]);
+        let (mut effect_buffer, mut counts) = (EffectBuffer::new(Duration::MAX), [0; 2]);
         for index in 0..100_000 {
             let (now, bucket_index) = (convert_ms(index / 100), usize::from(index % 1000 == 999));
             let request = ShardRequest::GetOutcome { position: Position::default(), uuid: Uuid::nil() };
@@ -411,7 +425,7 @@ pub(crate) mod tests {
 
     #[test]
     fn admit_a_retry_only_while_its_write_is_in_progress_when_writes_are_stopped() {
-        let (mut effect_buffer, now) = (EffectBuffer::new(), convert_ms(0));
+        let (mut effect_buffer, now) = (EffectBuffer::new(Duration::MAX), convert_ms(0));
         let build_write = |key: &[u8]| {
             let position = Position::new(0, BucketId(1), key);
             let write = WriteRequest {

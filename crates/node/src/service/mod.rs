@@ -146,12 +146,13 @@ impl Service {
         context: &ReplicaContext,
         replica: &mut Replica,
         effect_buffer: &mut EffectBuffer,
-        AdmittedRequest { caller, request, queue_deadline, .. }: AdmittedRequest,
+        AdmittedRequest { mut caller, request, queue_deadline, .. }: AdmittedRequest,
         confirmation: Confirmation,
     ) -> StorageResult<()> {
         let reply_id = ReplyId(self.next_reply_id);
         self.next_reply_id += 1;
         let flow = caller.charge.flow;
+        caller.times.record_evaluation(context.now.monotonic);
         let (_, last_index) = replica.get_last_entry();
         let confirming_index = if confirmation == Confirmation::Complete { 0 } else { last_index + 1 };
         self.callers
@@ -177,6 +178,7 @@ impl Service {
             }
             request => {
                 self.load.record_request(context.now.monotonic, &request);
+                effect_buffer.sampler.record_request(context.now.monotonic, flow, &request);
                 self.current_flow = Some(flow);
                 return self.call_machine(context, replica, effect_buffer, |machine, machine_context| {
                     machine.handle_request(machine_context, reply_id, request)?;
@@ -202,8 +204,12 @@ impl Service {
         context: &ReplicaContext,
         replica: &Replica,
         effect_buffer: &mut EffectBuffer,
+        reply_id: Option<ReplyId>,
         output: ReadOutput,
     ) -> StorageResult<()> {
+        if let Some(pending) = reply_id.and_then(|reply_id| self.callers.get_mut(&reply_id)) {
+            pending.caller.times.record_read(context.now.monotonic);
+        }
         match output.downcast() {
             Ok(request) => self.split_requests.push_back(*request),
             Err(output) => {

@@ -22,7 +22,13 @@ impl Service {
         for read in self.machine_effects.reads.drain(..) {
             let permit = Some(effect_buffer.start_read_job(now, current_flow.unwrap_or(shard_flow)));
             effect_buffer.read_batch.add_job(Job::new(true, move |engine| {
-                Ok(JobResult::Read { shard_id, service_id, output: catch_damage(read(engine))?, permit })
+                Ok(JobResult::Read {
+                    shard_id,
+                    service_id,
+                    reply_id: None,
+                    output: catch_damage(read(engine))?,
+                    permit,
+                })
             }));
         }
         for read in self.machine_effects.bulk_reads.drain(..) {
@@ -30,6 +36,7 @@ impl Service {
                 Ok(JobResult::Read {
                     shard_id,
                     service_id,
+                    reply_id: None,
                     output: catch_damage(read(engine))?,
                     permit: None,
                 })

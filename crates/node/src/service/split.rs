@@ -50,6 +50,7 @@ impl Service {
                 return effect_buffer.effects.push(Effect::Run(Job::new(false, move |engine| {
                     let output = Box::new(build_request(find_size_median(engine, &descriptor.range)));
                     Ok(JobResult::Read {
+                        reply_id: None,
                         shard_id: descriptor.id,
                         service_id,
                         output: Some(output),

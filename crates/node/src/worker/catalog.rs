@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use zonemeta_controller::{CatalogCache, compute_max_name_count};
-use zonemeta_protocol::{CatalogEntry, ControlRequest, MonotonicTime, NodeId, Operation, RequestBody};
+use zonemeta_protocol::{
+    BucketId, CatalogEntry, ControlRequest, MonotonicTime, NodeId, Operation, RequestBody,
+};
 
 use super::catalog_sync::SyncState;
 use super::{NodeContext, Worker};
@@ -42,6 +44,11 @@ impl CatalogCopy {
 impl Worker {
     pub fn iter_cached_entries(&self) -> impl Iterator<Item = &CatalogEntry> {
         self.catalog.cache.iter_entries("")
+    }
+
+    /// Only worker 0 has the names.
+    pub fn find_bucket_name(&self, bucket_id: BucketId) -> Option<String> {
+        self.catalog.cache.find_names(&[bucket_id], Default::default()).pop().map(|(_, name)| name)
     }
 
     /// Call on worker 0 with each measurement. Below half of the limit, an idle cluster sends nothing.

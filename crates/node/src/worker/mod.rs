@@ -168,9 +168,9 @@ impl Worker {
             readiness: Readiness::default(),
             recovery: Default::default(),
             requests: RequestQueue::new(node.settings.round_cost),
+            effect_buffer: EffectBuffer::new(node.settings.slow_request_threshold),
             node,
             context,
-            effect_buffer: EffectBuffer::new(),
             shards,
             standbys,
             dirty_shards: Vec::new(),
@@ -302,12 +302,12 @@ impl Worker {
         }
         let Some(result) = self.forward_job_result(result) else { return Ok(()) };
         match result {
-            JobResult::Read { shard_id, service_id, output, .. } => {
+            JobResult::Read { shard_id, service_id, reply_id, output, .. } => {
                 let Some(output) = output else {
                     return self.handle_damaged_read(shard_id, Some(service_id));
                 };
                 self.update_shard(shard_id, |shard, context, effect_buffer| {
-                    shard.handle_read_output(context, effect_buffer, service_id, output)
+                    shard.handle_read_output(context, effect_buffer, service_id, reply_id, output)
                 })
                 .transpose()?;
             }

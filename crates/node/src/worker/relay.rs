@@ -144,7 +144,7 @@ impl Relay {
 
 impl ConnectionId {
     /// Reserved for the requests that followers relay.
-    pub(super) const RELAY: ConnectionId = ConnectionId(u64::MAX - 1);
+    pub const RELAY: ConnectionId = ConnectionId(u64::MAX - 1);
 }
 
 impl Worker {

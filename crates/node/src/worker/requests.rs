@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zonemeta_controller::collect_page;
-use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Request, RequestBody, ShardRequest};
+use zonemeta_protocol::{Feature, Flow, MonotonicTime, Rejection, Reply, Request, RequestBody, ShardRequest};
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
@@ -51,6 +51,7 @@ impl Worker {
                 | RequestBody::GetCachedBucket { .. }
                 | RequestBody::ListCachedBuckets { .. }
                 | RequestBody::GetReplicas { .. }
+                | RequestBody::GetHotKeys { .. }
         );
         if is_large_read && let Err(rejection) = self.effect_buffer.admit_worker_read() {
             self.effect_buffer.send_response(connection, request.id, Err(rejection));
@@ -137,6 +138,19 @@ impl Worker {
                 self.follow_catalog(version);
                 Ok(Reply::Done)
             }
+            RequestBody::GetHotKeys { .. } => {
+                match Feature::HotKeys.check_enabled(self.context.cluster_version, "get_hot_keys") {
+                    Ok(()) => Ok(Reply::HotKeys {
+                        worker_count: self.node.settings.worker_count as u32,
+                        hot_keys: Box::new(
+                            self.effect_buffer
+                                .sampler
+                                .estimate_hot_keys(self.context.now.monotonic, self.context.node_id),
+                        ),
+                    }),
+                    Err(error) => Err(Rejection::InvalidArgument(error.message)),
+                }
+            }
             RequestBody::GetReplicas { .. } => Ok(Reply::Replicas {
                 worker_count: self.node.settings.worker_count as u32,
                 replicas: [self.list_replicas(self.context.now), self.list_waiting_replicas()].concat(),
@@ -159,6 +173,7 @@ impl Worker {
             .flat_map(|admission_filter| admission_filter.iter_refused_counts())
         {
             self.record_rejections(flow, refused_count);
+            self.effect_buffer.sampler.record_rejections(now, flow.bucket_id, refused_count);
         }
         self.requests.finish_round(self.context.now);
         Ok(())

@@ -5,8 +5,8 @@ use zonemeta_replication::LeaderHint;
 use zonemeta_storage::DiskSpace;
 
 use super::Worker;
-use crate::AdmissionLimit;
 use crate::shard::Shard;
+use crate::{AdmissionLimit, SlowRequests};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WorkerStatistics {
@@ -51,6 +51,12 @@ pub struct WorkerStatistics {
 }
 
 impl Worker {
+    /// Returns the requests that have reached [`crate::NodeSettings::slow_request_threshold`] since the previous call.
+    #[inline]
+    pub fn take_slow_requests(&mut self) -> Option<SlowRequests> {
+        self.effect_buffer.slow_requests.requests.take()
+    }
+
     pub fn get_statistics(&self) -> WorkerStatistics {
         let count_shards = |is_counted: &dyn Fn(&Shard) -> bool| {
             self.shards.values().filter(|shard| is_counted(shard)).count() as u64

@@ -11,6 +11,7 @@ mod catch_up;
 mod crashes;
 mod damaged_disks;
 mod decoding;
+mod diagnosis;
 mod discovery;
 mod down_nodes;
 mod drain;

@@ -112,6 +112,8 @@ pub enum Operation {
     GetUsage { bucket: String, prefix: String },
     /// Used by nodes: compares a bucket's usage with its quota, and tells its shards. Returns `Done`.
     CheckQuota { layout: crate::BucketLayout },
+    /// Returns `HotKeys`.
+    GetHotKeys,
 }
 
 // The columns are the name, the access, the routing through proxies, the target, the memory, and the validation of
@@ -179,6 +181,7 @@ define_operation_table! {
     LocateKey { bucket, key } => "locate_key", Read, Any, Key(bucket, key, None), Memory::NONE, Ok(());
     SplitShard { bucket, key } => "split_shard", Administer, Any, Key(bucket, key, None), Memory::NONE, Ok(());
     GetStatus {} => "get_status", Read, Command, Cluster, Memory::STATUS, Ok(());
+    GetHotKeys {} => "get_hot_keys", Inspect, Command, Cluster, Memory::STATUS, Ok(());
     VerifyShard { .. } => "verify_shard", Administer, Any, Cluster, Memory::NONE, Ok(());
     Ping {} => "ping", Read, Any, Cluster, Memory::NONE, Ok(());
     CallShard { request, .. } => "call_shard", request.get_access(), Command, Cluster,
@@ -231,4 +234,5 @@ pub enum Output {
     Partitions(Vec<String>),
     Scan(ScanPage),
     Usage(crate::Usage),
+    HotKeys(Box<crate::HotKeys>),
 }

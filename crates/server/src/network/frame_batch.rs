@@ -101,6 +101,7 @@ pub(crate) fn is_large_read(response: &Response) -> bool {
             | Reply::Map(_)
             | Reply::CachedBucket(_)
             | Reply::CachedBuckets(_)
+            | Reply::HotKeys { .. }
             | Reply::Replicas { .. },
         ) => true,
         Ok(Reply::Control(response)) => matches!(**response, ControlResponse::Entries(_)),
