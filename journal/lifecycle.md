@@ -40,10 +40,32 @@ A shard learns `version_base` only from signed writes, so the controller adds it
 | The commit clock | Follows a forward step at once, which would empty a bucket. Its stamp is replicated only with a feed |
 | The shard time with its offset | Holds a step for the outcome retention, but loses up to 60 s at each failover of an idle shard for that long, and follows a backward step at once |
 
-The lifecycle clock holds a step in either direction for an hour. A new leader cannot tell a step from its predecessor's silence, so it accepts five minutes of that, which is the skew that request IDs tolerate.
-A step that a leader has seen is replicated at once, so a failover does not turn it into downtime. Never following a step would be safer, but one long outage would then delay expiry for good.
+The lifecycle clock holds a step in either direction for an hour. Never following a step would be safer, but one long outage would then delay expiry for good.
 
 Only buckets with rules use this clock for `modified_at`, and only their shards store it. Other writes pay one test of an option.
+
+### A step during a failover
+
+A new leader cannot tell a step from its predecessor's silence by the wall clocks. It first accepted five minutes of lag as downtime, so a step of 200 s during a failover expired records 200 s early.
+
+| Option | Verdict |
+|---|---|
+| Treat every lag as a step | Safe, but each failover delays expiry by up to a minute for an hour, and the delays add up |
+| Catch up gradually | Any rate expires something early within the hour |
+| Each node watches its wall clock against its monotonic clock | Proves no more after a restart, and needs a history of offsets |
+| **Add the monotonic time since the replica received the state** | Chosen. The entry was sealed before it arrived, so that is a lower bound on the elapsed time |
+
+The time of the receipt counts, and not that of the apply: a follower applies a dead leader's last entry only after the election, which would lose the whole outage.
+
+What remains is late, and unavoidable. If every voter has restarted, an outage of `d` and an outage of 0 with a step of `d` give the same inputs, so the first must wait as the second does.
+A leader that has restarted alone could ask its peers, which was not built. Instead an idle shard with rules proposes every 10 s, not 60. The simulator's final check waits for the lag that the leaders report, which must not exceed the duration of the faults.
+
+Reading the code for this found two more early expiries, each with a test that failed:
+
+- A second step of under five minutes did not restart the hour, so at 59:50 it was followed after 10 s. Now only the smallest difference of the hour is followed.
+- After a long outage, with one voter down and another whose clock had stood still, the lagging shard clock confirmed the wrong one, and dated new records early. The time in the request ID is now a third witness.
+
+The bound that is left is the assumption itself: a median that is wrong for an hour is believed, and so is one that moves in steps of up to 1 s.
 
 ## Measurements
 
@@ -77,7 +99,7 @@ The simulator's first failing seed, from 0. Without a bug, seeds 0 to 799 passed
 | A marker that hides versions is removed | 6 |
 | Records are dated by the leader's clock, limited to the median | None of 300; only a unit test covers it |
 
-The simulator never steps the median far, so steps of all clocks are also covered by unit tests alone. No real process has run with a wrong clock.
+The simulator never steps the median far, so steps of all clocks are also covered by unit tests and one scenario alone. No real process has run with a wrong clock.
 
 ## A wrong clock before the shard's clock has started
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use zonemeta_protocol::{MonotonicTime, Rejection, ShardLoad, ShardRequest};
 use zonemeta_replication::row_sizes::estimate_range_bytes;
 use zonemeta_replication::{
-    ConfirmationRound, LeaderHint, ReadOutput, Replica, ReplicaContext, ReplyId, RoundStatus,
+    ConfirmationRound, LeaderHint, LifecycleLag, ReadOutput, Replica, ReplicaContext, ReplyId, RoundStatus,
 };
 use zonemeta_storage::StorageResult;
 
@@ -98,8 +98,8 @@ impl Shard {
         self.service.as_ref().map_or(0, Service::get_unreported_count)
     }
 
-    pub fn get_lifecycle_lag_ms(&self) -> u64 {
-        self.service.as_ref().map_or(0, Service::get_lifecycle_lag_ms)
+    pub fn get_lifecycle_lag(&self) -> LifecycleLag {
+        self.service.as_ref().map(Service::get_lifecycle_lag).unwrap_or_default()
     }
 
     pub fn count_holds(&self) -> zonemeta_protocol::HoldCounts {

@@ -8,12 +8,13 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{
-    BucketCommand, Feature, KeyQuery, Mutation, Position, PositionRange, RecoveryEpoch, Rejection, Reply,
-    ScanKind, ScanRequest, ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, WriteRequest,
+    BucketCommand, Feature, KeyQuery, MonotonicTime, Mutation, Position, PositionRange, RecoveryEpoch,
+    Rejection, Reply, ScanKind, ScanRequest, ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid,
+    WriteRequest,
 };
 use zonemeta_replication::{
-    MachineContext, MachineEffects, Proposal, ReadOutput, ReplyId, RequestRead, RequestReadFunction,
-    StateMachine,
+    LifecycleLag, MachineContext, MachineEffects, Proposal, ReadOutput, ReplyId, RequestRead,
+    RequestReadFunction, StateMachine,
 };
 use zonemeta_storage::{BlockReads, CachedRead, RowReader, StorageResult};
 
@@ -42,6 +43,8 @@ use crate::validation::{get_bucket_id, validate_request};
 
 /// An idle shard replicates its time at this interval. A leader change loses the unreplicated part.
 const IDLE_PROPOSAL_INTERVAL_MS: u64 = 60_000;
+/// Replaces that in a shard with lifecycle rules. A leader that has started since the last proposal expires that much later.
+const LIFECYCLE_PROPOSAL_INTERVAL_MS: u64 = 10_000;
 
 #[derive(Clone, Debug)]
 pub struct ObjectSettings {
@@ -180,10 +183,11 @@ pub struct ObjectMachine {
 }
 
 impl ObjectMachine {
-    /// `machine_state` is that of the shard's last applied proposal.
+    /// `machine_state` is that of the shard's last applied proposal, which was sealed no later than `state_received_at`.
     pub fn new(
         descriptor: &ShardDescriptor,
         machine_state: &[u8],
+        state_received_at: MonotonicTime,
         settings: ObjectSettings,
     ) -> StorageResult<ObjectMachine> {
         let state = MachineState::decode(machine_state)?;
@@ -213,7 +217,11 @@ impl ObjectMachine {
             garbage_ages: GarbageAges::default(),
             blocked_keys: FxHashMap::default(),
             outcome_filter: OutcomeFilter::new(state.newest_outcome_ms),
-            lifecycle: Lifecycle::new(state.extension.lifecycle_clock, settings.lifecycle_pacer),
+            lifecycle: Lifecycle::new(
+                state.extension.lifecycle_clock,
+                state_received_at,
+                settings.lifecycle_pacer,
+            ),
             sweep: Sweep::new(state.oldest_outcome_ms),
         })
     }
@@ -544,8 +552,8 @@ impl StateMachine for ObjectMachine {
         self.lifecycle.is_under_replicated = is_under_replicated;
     }
 
-    fn get_lifecycle_lag_ms(&self) -> u64 {
-        self.lifecycle.lag_ms
+    fn get_lifecycle_lag(&self) -> LifecycleLag {
+        LifecycleLag { due_ms: self.lifecycle.lag_ms, clock_ms: self.lifecycle.get_clock_lag_ms() }
     }
 
     fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
@@ -566,7 +574,11 @@ impl StateMachine for ObjectMachine {
         {
             self.report_reconciliation(context, None);
         }
-        if is_idle && unreplicated_ms >= IDLE_PROPOSAL_INTERVAL_MS {
+        let interval_ms = self
+            .lifecycle
+            .get_clock_state()
+            .map_or(IDLE_PROPOSAL_INTERVAL_MS, |_| LIFECYCLE_PROPOSAL_INTERVAL_MS);
+        if is_idle && unreplicated_ms >= interval_ms {
             self.pipeline.open_proposal();
         }
         Ok(())

@@ -201,13 +201,13 @@ fn continue_a_pass_across_leaders_and_report_its_lag() {
         shard.send_tick();
         shard.finish_reads();
         read_next_step(&mut shard, 1000);
-        assert!(shard.get_machine().get_lifecycle_lag_ms() >= 2000);
+        assert!(shard.get_machine().get_lifecycle_lag().due_ms >= 2000);
         shard.deliver_read_output(0);
         shard.commit_proposals();
         assert_eq!(count_rows(&shard, [RECORD_FAMILY]), [expected_count]);
     }
     shard.run_ticks(1);
-    assert_eq!(shard.get_machine().get_lifecycle_lag_ms(), 0);
+    assert_eq!(shard.get_machine().get_lifecycle_lag().due_ms, 0);
 }
 
 #[test]
@@ -235,11 +235,55 @@ fn expire_nothing_early_after_a_step_of_all_clocks() {
 }
 
 #[test]
-fn catch_up_at_once_after_a_failover_and_an_hour_after_a_long_outage() {
-    for (downtime_ms, tick_count) in [(200_000, 2), (DAY_MS, 3602)] {
+fn expire_nothing_early_after_a_step_of_all_clocks_during_a_failover() {
+    for step_ms in [3000, 20_000, 200_000] {
+        let mut shard = start_shard(false, vec![build_rule("", Some(30), None)]);
+        shard.put_object("key", &[]);
+        shard.advance_time(5000);
+        shard.set_wall_clocks(shard.now.wall_ms + step_ms);
+        shard.change_leader();
+        shard.run_ticks(25);
+        assert_eq!(count_rows(&shard, [RECORD_FAMILY]), [1], "step_ms is {step_ms}");
+        shard.run_ticks(1);
+        assert_eq!(count_rows(&shard, [RECORD_FAMILY]), [0], "step_ms is {step_ms}");
+    }
+}
+
+#[test]
+fn expire_nothing_early_after_a_second_step_just_before_the_first_is_followed() {
+    let mut shard = start_shard(false, vec![build_rule("", Some(3700), None)]);
+    shard.put_object("key", &[]);
+    for (step_ms, tick_count) in [(5000, 3590), (200_000, 105)] {
+        shard.set_wall_clocks(shard.now.wall_ms + step_ms);
+        shard.run_ticks(tick_count);
+    }
+    assert_eq!(count_rows(&shard, [RECORD_FAMILY]), [1]);
+    shard.run_ticks(1);
+    assert_eq!(count_rows(&shard, [RECORD_FAMILY]), [0]);
+}
+
+#[test]
+fn date_a_record_by_its_request_if_one_of_two_clocks_stood_still_during_an_outage() {
+    let mut shard = start_shard(false, vec![build_rule("", Some(30), None)]);
+    let stopped_ms = shard.now.wall_ms;
+    shard.advance_time(DAY_MS);
+    (shard.median_clock.earliest_ms, shard.state_received_at) = (stopped_ms, shard.now.monotonic);
+    shard.change_leader();
+    shard.put_object("key", &[]);
+    assert_eq!(shard.get_record("key").unwrap().modified_at.0, stopped_ms + DAY_MS);
+}
+
+#[test]
+fn catch_up_at_once_after_a_failover_and_an_hour_after_a_restart() {
+    for (downtime_ms, is_restarted, tick_count) in
+        [(200_000, false, 2), (DAY_MS, false, 2), (DAY_MS, true, 3602)]
+    {
         let mut shard = start_shard(false, vec![build_rule("", Some(downtime_ms / 1000), None)]);
         shard.put_object("key", &[]);
         shard.advance_time(downtime_ms);
+        if is_restarted {
+            shard.state_received_at = shard.now.monotonic;
+        }
         shard.change_leader();
         shard.run_ticks(tick_count - 2);
         assert_eq!(count_rows(&shard, [RECORD_FAMILY]), [1]);

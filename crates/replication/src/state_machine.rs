@@ -65,6 +65,14 @@ impl MedianClock {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LifecycleLag {
+    /// For how long a lifecycle rule may have had something to expire.
+    pub due_ms: u64,
+    /// How far the clock by which records expire is behind the median.
+    pub clock_ms: u64,
+}
+
 /// What a state machine asks of its node.
 #[derive(Default)]
 pub struct MachineEffects {
@@ -166,9 +174,8 @@ pub trait StateMachine: Send {
     /// Tells before each tick whether a voter is down or behind.
     fn set_under_replicated(&mut self, _is_under_replicated: bool) {}
 
-    /// Returns for how long a lifecycle rule may have had something to expire.
-    fn get_lifecycle_lag_ms(&self) -> u64 {
-        0
+    fn get_lifecycle_lag(&self) -> LifecycleLag {
+        LifecycleLag::default()
     }
 
     fn count_holds(&self) -> zonemeta_protocol::HoldCounts {

@@ -16,7 +16,8 @@ use zonemeta_protocol::{
     RetentionPeriods, ShardChange, ShardId, ShardRequest,
 };
 use zonemeta_replication::{
-    MachineContext, MachineEffects, MedianClock, ReadOutput, Replica, ReplicaContext, ReplyId, StateMachine,
+    LifecycleLag, MachineContext, MachineEffects, MedianClock, ReadOutput, Replica, ReplicaContext, ReplyId,
+    StateMachine,
 };
 use zonemeta_storage::StorageResult;
 
@@ -98,7 +99,7 @@ impl Service {
                 log_budget: node.change_log_budget.clone(),
                 lifecycle_pacer: node.lifecycle_pacer.clone(),
             };
-            Box::new(ObjectMachine::new(descriptor, state, settings)?)
+            Box::new(ObjectMachine::new(descriptor, state, replica.get_state_receipt_time(), settings)?)
         };
         Ok(Service {
             term,
@@ -124,8 +125,8 @@ impl Service {
         self.machine.get_unreported_count()
     }
 
-    pub fn get_lifecycle_lag_ms(&self) -> u64 {
-        self.machine.get_lifecycle_lag_ms()
+    pub fn get_lifecycle_lag(&self) -> LifecycleLag {
+        self.machine.get_lifecycle_lag()
     }
 
     pub fn count_holds(&self) -> HoldCounts {

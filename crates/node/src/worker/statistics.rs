@@ -35,6 +35,8 @@ pub struct WorkerStatistics {
     pub hold_counts: zonemeta_protocol::HoldCounts,
     /// The longest time for which a lifecycle rule may have had something to expire in a shard that the worker leads.
     pub lifecycle_lag_ms: u64,
+    /// The most by which the clock of the lifecycle rules is behind the median in such a shard.
+    pub lifecycle_clock_lag_ms: u64,
     /// Of the whole node, since the start.
     pub lifecycle_expiry_count: u64,
     /// Whether the worker's recent reports to the controller are unanswered.
@@ -89,7 +91,18 @@ impl Worker {
             }),
             unreported_count: controller.map_or(0, Shard::get_unreported_count) as u64,
             hold_counts: controller.map(Shard::count_holds).unwrap_or_default(),
-            lifecycle_lag_ms: self.shards.values().map(Shard::get_lifecycle_lag_ms).max().unwrap_or(0),
+            lifecycle_lag_ms: self
+                .shards
+                .values()
+                .map(|shard| shard.get_lifecycle_lag().due_ms)
+                .max()
+                .unwrap_or(0),
+            lifecycle_clock_lag_ms: self
+                .shards
+                .values()
+                .map(|shard| shard.get_lifecycle_lag().clock_ms)
+                .max()
+                .unwrap_or(0),
             lifecycle_expiry_count: self.node.lifecycle_pacer.get_expiry_count(),
             is_controller_silent: self.is_controller_silent(),
             traffic: self.effect_buffer.traffic,

@@ -20,6 +20,7 @@ mod flow_control;
 mod full_disks;
 mod harness;
 mod leases;
+mod lifecycle;
 mod load;
 mod migrations;
 mod moves;

@@ -3,6 +3,9 @@
 //! It advances with the leader's monotonic clock, and follows the voters' median only in small steps. After a larger step,
 //! records get the later of the two times and expire by the earlier, so neither direction expires anything early. The commit
 //! clock cannot do that, because it follows a forward step at once.
+//!
+//! A new leader adds only the time that its own monotonic clock has measured since it received the state. Any further lag
+//! cannot be told from a step, and is treated as one.
 
 use std::time::Duration;
 
@@ -13,10 +16,10 @@ use zonemeta_replication::MedianClock;
 
 /// A difference up to this is corrected at once. Expiry waits this much longer in return.
 const MAX_CORRECTION_MS: u64 = 1000;
-/// A new leader takes a lag up to this for the time since the previous leader's last proposal.
-const MAX_DOWNTIME_MS: u64 = MAX_REQUEST_ID_SKEW_MS;
 /// Any other difference is corrected once it has lasted this long.
 const STEP_DELAY_MS: u64 = 3_600_000;
+/// A difference that has grown by more than this restarts the delay. A smaller increase waits for the next one.
+const MAX_STEP_INCREASE_MS: u64 = MAX_REQUEST_ID_SKEW_MS;
 /// The median counts as known while its bounds are this close.
 const MAX_UNCERTAINTY_MS: u64 = 10_000;
 
@@ -24,7 +27,7 @@ const MAX_UNCERTAINTY_MS: u64 = 10_000;
 pub(crate) struct ClockState {
     /// Unix time. 0 until the median is known.
     time_ms: u64,
-    /// How far the median is ahead of `time_ms`, if that is not corrected yet.
+    /// How far the median has been ahead of `time_ms` throughout `step_age_ms`, or behind it if negative.
     step_ms: i64,
     step_age_ms: u64,
 }
@@ -33,60 +36,70 @@ pub(super) struct LifecycleClock {
     pub state: ClockState,
     /// The instant up to which monotonic time is accounted for.
     advanced_until: Option<MonotonicTime>,
-    /// Whether this leader has known the median.
+    /// Whether this leader has advanced the clock.
     is_resumed: bool,
+    /// How far the median was ahead at `advanced_until`.
+    pub lag_ms: u64,
 }
 
 impl LifecycleClock {
-    pub fn new(state: ClockState) -> LifecycleClock {
-        LifecycleClock { state, advanced_until: None, is_resumed: false }
+    /// `received_at` must not precede the instant at which the previous leader had `state`.
+    pub fn new(state: ClockState, received_at: Option<MonotonicTime>) -> LifecycleClock {
+        LifecycleClock { state, advanced_until: received_at, is_resumed: false, lag_ms: 0 }
     }
 
-    /// Returns whether the clock has started or found a step, which the next leader must know.
+    /// Returns whether the clock has started, measured a downtime or found a step, which the next leader should know.
     pub fn advance_time(&mut self, now: MonotonicTime, median_clock: MedianClock) -> bool {
         let advanced_until = self.advanced_until.unwrap_or(now);
         let elapsed_ms = (now - advanced_until).as_millis() as u64;
         self.advanced_until = Some(advanced_until + Duration::from_millis(elapsed_ms));
         let (state, MedianClock { earliest_ms, latest_ms }) = (&mut self.state, median_clock);
         let is_known = latest_ms.saturating_sub(earliest_ms) <= MAX_UNCERTAINTY_MS;
-        let was_resumed = self.is_resumed;
-        self.is_resumed |= is_known;
         if state.time_ms == 0 {
             state.time_ms = if is_known { earliest_ms } else { 0 };
             return is_known;
         }
         state.time_ms += elapsed_ms;
-        let downtime_ms = earliest_ms.saturating_sub(state.time_ms.saturating_add_signed(state.step_ms));
-        if !was_resumed && downtime_ms <= MAX_DOWNTIME_MS {
-            state.time_ms += downtime_ms;
-        }
+        let has_downtime = !std::mem::replace(&mut self.is_resumed, true) && elapsed_ms > MAX_CORRECTION_MS;
         let median_ms = state.time_ms.max(earliest_ms).min(latest_ms);
         let step_ms = median_ms.wrapping_sub(state.time_ms).cast_signed();
+        self.lag_ms = step_ms.max(0) as u64;
         if step_ms.unsigned_abs() <= MAX_CORRECTION_MS {
             state.time_ms = median_ms;
             if is_known {
                 (state.step_ms, state.step_age_ms) = (0, 0);
             }
-            return false;
+            return has_downtime;
         }
-        let change_ms = step_ms.abs_diff(std::mem::replace(&mut state.step_ms, step_ms));
-        state.step_age_ms = if change_ms > MAX_DOWNTIME_MS { 0 } else { state.step_age_ms + elapsed_ms };
+        if step_ms.signum() != state.step_ms.signum()
+            || step_ms.unsigned_abs() > state.step_ms.unsigned_abs() + MAX_STEP_INCREASE_MS
+        {
+            (state.step_ms, state.step_age_ms) = (step_ms, 0);
+            return true;
+        }
+        state.step_ms = std::cmp::min_by_key(state.step_ms, step_ms, |step_ms| step_ms.unsigned_abs());
+        state.step_age_ms += elapsed_ms;
         if state.step_age_ms >= STEP_DELAY_MS {
-            *state = ClockState { time_ms: median_ms, ..ClockState::default() };
+            let time_ms = state.time_ms.saturating_add_signed(state.step_ms);
+            *state = ClockState { time_ms, ..ClockState::default() };
         }
-        change_ms > MAX_CORRECTION_MS
+        has_downtime
     }
 
-    /// Returns the time of a new record. Of two clocks that disagree, it takes the later, unless this clock confirms only the
-    /// earlier. `wall_ms` replaces an unknown median.
-    pub fn get_write_time(&self, median_clock: MedianClock, wall_ms: u64) -> Timestamp {
+    /// Returns the time of a new record. Of two clocks that disagree, it takes the later, unless neither this clock nor
+    /// `request_ms`, the time in the write's request ID, confirms that. `wall_ms` replaces an unknown median.
+    pub fn get_write_time(&self, median_clock: MedianClock, wall_ms: u64, request_ms: u64) -> Timestamp {
         let ClockState { time_ms, step_ms, .. } = self.state;
         let MedianClock { earliest_ms, latest_ms } = median_clock;
         let latest_ms = if latest_ms == u64::MAX { wall_ms } else { latest_ms };
         let is_latest_wrong = time_ms > 0
-            && latest_ms > time_ms + step_ms.max(0) as u64 + MAX_DOWNTIME_MS
+            && latest_ms > time_ms + step_ms.max(0) as u64 + MAX_STEP_INCREASE_MS
             && earliest_ms + MAX_CORRECTION_MS >= time_ms;
-        Timestamp(time_ms.max(if is_latest_wrong { earliest_ms } else { latest_ms }))
+        Timestamp(time_ms.max(if is_latest_wrong {
+            request_ms.min(latest_ms).max(earliest_ms)
+        } else {
+            latest_ms
+        }))
     }
 
     /// Returns a time that has certainly passed, or 0.
@@ -102,9 +115,9 @@ mod tests {
     #[test]
     fn date_record_by_later_clock_until_median_is_known() {
         let median_clock = MedianClock { earliest_ms: 1_795_000_000_000, latest_ms: 1_800_000_000_000 };
-        let mut clock = LifecycleClock::new(ClockState::default());
+        let mut clock = LifecycleClock::new(ClockState::default(), None);
         assert!(!clock.advance_time(MonotonicTime(0), median_clock));
-        let write_time = clock.get_write_time(median_clock, median_clock.earliest_ms);
+        let write_time = clock.get_write_time(median_clock, median_clock.earliest_ms, 0);
         assert_eq!(write_time, Timestamp(median_clock.latest_ms));
     }
 }

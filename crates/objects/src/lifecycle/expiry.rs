@@ -113,7 +113,7 @@ impl ObjectMachine {
         {
             return Ok(false);
         }
-        let now = self.get_write_time(context, position);
+        let now = self.get_write_time(context, position, 0);
         // No request ID equals the UUID, so the write stores no outcome. An import can reuse an upload's ID as a version.
         let mut unique_bytes = [u8::from(matches!(row, DueRow::Upload(_))); 10];
         unique_bytes[2..].copy_from_slice(&target.to_be_bytes());

@@ -63,9 +63,9 @@ struct RunningStep {
 }
 
 impl Lifecycle {
-    pub fn new(clock: Option<ClockState>, pacer: LifecyclePacer) -> Lifecycle {
+    pub fn new(clock: Option<ClockState>, received_at: MonotonicTime, pacer: LifecyclePacer) -> Lifecycle {
         Lifecycle {
-            clock: clock.map(LifecycleClock::new),
+            clock: clock.map(|state| LifecycleClock::new(state, Some(received_at))),
             pacer,
             step: None,
             next_step_at: None,
@@ -80,10 +80,14 @@ impl Lifecycle {
         self.clock.as_ref().map(|clock| clock.state)
     }
 
+    pub fn get_clock_lag_ms(&self) -> u64 {
+        self.clock.as_ref().map_or(0, |clock| clock.lag_ms)
+    }
+
     /// Call in the proposal that stores `settings`.
     pub fn handle_settings(&mut self, settings: &BucketSettings) {
         if !settings.lifecycle_rules.is_empty() {
-            self.clock.get_or_insert_with(|| LifecycleClock::new(ClockState::default()));
+            self.clock.get_or_insert_with(|| LifecycleClock::new(ClockState::default(), None));
         }
     }
 
@@ -118,14 +122,19 @@ impl ObjectMachine {
             .then_some(settings)
     }
 
-    /// Returns the `modified_at` of a write at `position`.
+    /// Returns the `modified_at` of a write at `position`. `request_ms` is the time in its request ID, or 0.
     #[inline]
-    pub(crate) fn get_write_time(&self, context: &MachineContext<'_>, position: &Position) -> Timestamp {
+    pub(crate) fn get_write_time(
+        &self,
+        context: &MachineContext<'_>,
+        position: &Position,
+        request_ms: u64,
+    ) -> Timestamp {
         (self.lifecycle.clock.as_ref())
             .filter(|_| self.find_rule_settings(get_bucket_id(position)).is_some())
             .map_or_else(
                 || context.get_timestamp(),
-                |clock| clock.get_write_time(context.median_clock, context.now.wall_ms),
+                |clock| clock.get_write_time(context.median_clock, context.now.wall_ms, request_ms),
             )
     }
 

@@ -40,6 +40,8 @@ pub struct Shard {
     pub commit_count: usize,
     machine: ObjectMachine,
     pub machine_state: Bytes,
+    /// When the next leader has received `machine_state`.
+    pub state_received_at: MonotonicTime,
     last_reply_id: u64,
     uuid_count: u64,
 }
@@ -64,7 +66,7 @@ impl Shard {
             lifecycle_pacer: zonemeta_objects::LifecyclePacer::new(1),
         };
         Shard {
-            machine: ObjectMachine::new(&descriptor, &[], settings.clone()).unwrap(),
+            machine: ObjectMachine::new(&descriptor, &[], MonotonicTime(0), settings.clone()).unwrap(),
             engine: Arc::new(MemoryEngine::new(seed)),
             descriptor,
             settings,
@@ -79,6 +81,7 @@ impl Shard {
             operations: Vec::new(),
             commit_count: 0,
             machine_state: Bytes::new(),
+            state_received_at: MonotonicTime(0),
             last_reply_id: 0,
             uuid_count: 0,
         }
@@ -132,7 +135,7 @@ impl Shard {
     pub fn write_proposal(&mut self) -> WriteBatch {
         let Proposal { batch, machine_state } = self.proposals.pop_front().expect("a proposal is in flight");
         self.engine.write(std::slice::from_ref(&batch)).unwrap();
-        self.machine_state = machine_state;
+        (self.machine_state, self.state_received_at) = (machine_state, self.now.monotonic);
         self.commit_count += 1;
         batch
     }
@@ -179,8 +182,13 @@ impl Shard {
 
     /// Loses everything that is not written to the engine.
     pub fn change_leader(&mut self) {
-        self.machine =
-            ObjectMachine::new(&self.descriptor, &self.machine_state, self.settings.clone()).unwrap();
+        self.machine = ObjectMachine::new(
+            &self.descriptor,
+            &self.machine_state,
+            self.state_received_at,
+            self.settings.clone(),
+        )
+        .unwrap();
         self.proposals.clear();
         self.read_jobs.clear();
         self.read_outputs.clear();

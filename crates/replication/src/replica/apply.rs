@@ -36,6 +36,10 @@ impl Replica {
             match codec::decode(&entry.data)? {
                 Command::ChangeRows { machine_state, batch } => {
                     self.applied.machine_state = Bytes::copy_from_slice(machine_state);
+                    // A leader proposes the entries of its term in order.
+                    let ((term, index), received_at) = self.received_log_end;
+                    let is_received = term == entry.id.term && index >= entry.id.index;
+                    self.state_received_at = if is_received { received_at } else { context.now.monotonic };
                     batches.push(WriteBatch(entry.data.slice_ref(batch)));
                     proposal_count += usize::from(entry.id.term == self.raft.get_term());
                 }

@@ -43,7 +43,7 @@ mod verification;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use zonemeta_protocol::{ReplicaDigest, ShardDescriptor, ShardId};
+use zonemeta_protocol::{MonotonicTime, ReplicaDigest, ShardDescriptor, ShardId};
 use zonemeta_storage::{RowStaging, StorageResult};
 
 pub use self::confirmation::{ConfirmationRound, RoundStatus};
@@ -103,6 +103,10 @@ pub struct Replica {
     header: ReplicaHeader,
     header_state: HeaderState,
     applied: AppliedState,
+    /// The machine state in `applied` is at least as old as this instant.
+    state_received_at: MonotonicTime,
+    /// The latest end of the log that the replica has had without leading, and since when.
+    received_log_end: (crate::rollback::LogEnd, MonotonicTime),
     history: ChangeHistory,
     raft: RaftNode,
     /// Committed entries that wait for a snapshot. `raft` has them too, unless a start could not read them.
@@ -143,6 +147,8 @@ impl Replica {
             header,
             header_state: HeaderState::Durable,
             applied,
+            state_received_at: context.now.monotonic,
+            received_log_end: (raft.get_log_end(), context.now.monotonic),
             history,
             replayed_log_end: raft.get_log_end(),
             raft,
@@ -188,6 +194,11 @@ impl Replica {
 
     pub fn get_machine_state(&self) -> &Bytes {
         &self.applied.machine_state
+    }
+
+    /// Returns an instant that does not precede the proposal of [`Replica::get_machine_state`].
+    pub fn get_state_receipt_time(&self) -> MonotonicTime {
+        self.state_received_at
     }
 
     fn get_shard_id(&self) -> ShardId {

@@ -24,6 +24,9 @@ impl Replica {
     pub fn advance(&mut self, context: &mut ReplicaContext) -> StorageResult<usize> {
         let mut proposal_count = 0;
         self.classify_followers(context);
+        if self.leadership.is_none() && self.received_log_end.0 != self.raft.get_log_end() {
+            self.received_log_end = (self.raft.get_log_end(), context.now.monotonic);
+        }
         while self.raft.has_ready() || self.count_vote_responses(context) {
             let ready = self.raft.take_ready();
             let (ready_number, mut messages) = (ready.number, ready.dependent_messages);

@@ -50,6 +50,7 @@ pub(crate) struct Metrics {
     controller_silent: Gauge,
     garbage_holds: Family<[(&'static str, &'static str); 1], Gauge>,
     lifecycle_lag: Gauge,
+    lifecycle_clock_lag: Gauge,
     lifecycle_expiries: Counter,
     disk_total_bytes: Gauge,
     disk_available_bytes: Gauge,
@@ -169,6 +170,11 @@ impl Metrics {
             "lifecycle_lag_seconds",
             "For how long something may have been due in a shard that this node leads",
         );
+        let lifecycle_clock_lag = register_metric(
+            &mut registry,
+            "lifecycle_clock_lag_seconds",
+            "How far the clock of the lifecycle rules is behind the wall clocks in a shard that this node leads",
+        );
         let mut register_counter = |name, help| register_metric::<Counter>(&mut registry, name, help);
         Metrics {
             requests: register_counter("requests", "Native requests received"),
@@ -196,6 +202,7 @@ impl Metrics {
                 "Versions and uploads that lifecycle rules expired",
             ),
             lifecycle_lag,
+            lifecycle_clock_lag,
             background_budget,
             network_delay,
             clock_error,
@@ -288,6 +295,8 @@ impl Metrics {
         workers[worker_index] = Some((read_monotonic_clock(), statistics));
         let lag_ms = workers.iter().flatten().map(|(_, statistics)| statistics.lifecycle_lag_ms).max();
         self.lifecycle_lag.set((lag_ms.unwrap_or(0) / 1000) as i64);
+        let lag_ms = workers.iter().flatten().map(|(_, statistics)| statistics.lifecycle_clock_lag_ms).max();
+        self.lifecycle_clock_lag.set((lag_ms.unwrap_or(0) / 1000) as i64);
     }
 
     pub fn get_traffic(&self) -> Traffic {

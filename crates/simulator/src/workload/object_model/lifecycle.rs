@@ -9,7 +9,7 @@ use crate::random::Random;
 use crate::time::{MILLISECOND, Nanos, ORIGIN_WALL_MS, SECOND};
 use crate::world::{CheckResult, World};
 
-/// Whatever is due must expire within this time after the faults.
+/// Whatever is due must expire within this time after the faults, by the clock of its shard.
 const MAX_EXPIRY_DELAY: Nanos = 20 * SECOND;
 
 /// Returns rules that overlap, and leave the keys under `c/` alone.
@@ -36,6 +36,17 @@ impl World {
         let start_time = Timestamp(ORIGIN_WALL_MS + self.get_time() / MILLISECOND);
         if self.model.buckets.iter().any(|bucket| bucket.name == EXPIRING_BUCKET) {
             self.run_until(self.get_time() + MAX_EXPIRY_DELAY, |_| false)?;
+            // The time that no leader has measured counts as a step of the clocks, which is followed only after an hour.
+            let workers = (0..self.machines.len()).flat_map(|node| self.iter_workers(node));
+            let lag_ms =
+                workers.map(|worker| worker.get_statistics().lifecycle_clock_lag_ms).max().unwrap_or(0);
+            if lag_ms > start_time.0 - ORIGIN_WALL_MS {
+                return Err(format!(
+                    "a lifecycle clock lags by {lag_ms} ms; expected at most the duration of the faults"
+                ));
+            }
+            self.activity.add_count("lifecycle_clock_lags", (lag_ms > MAX_CLOCK_ERROR_MS).into());
+            self.run_until(self.get_time() + lag_ms * MILLISECOND, |_| false)?;
             let update = BucketUpdate { lifecycle_rules: Some(Vec::new().into()), ..Default::default() };
             self.fetch_output(Operation::UpdateBucket { bucket: EXPIRING_BUCKET.into(), update })?;
         }
