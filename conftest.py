@@ -31,6 +31,13 @@ class Cluster:
                 os.kill(node["pid"], signal.SIGKILL)
 
 
+def wait_until(condition):
+    deadline = time.monotonic() + TIMEOUT_S
+    while not condition():
+        assert time.monotonic() < deadline, f"condition is still false after {TIMEOUT_S} s"
+        time.sleep(0.02)
+
+
 def find_free_ports():
     """Returns the first of `PORT_COUNT` free ports, below the ephemeral range."""
     while True:

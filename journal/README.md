@@ -22,6 +22,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [One cluster per ID: explicit bootstrap, IDs in certificates, and the inventory](cluster-identity.md)
 - [Why a failover took up to 34 s on 600 nodes](congested-nodes.md)
 - [Spacing writes on a congested network](congestion.md)
+- [Containers, probes and the boot marker](containers.md)
 - [How the controller changes the map](controller.md)
 - [Nodes of unequal speed](core-speed.md)
 - [Damaged blocks](damaged-blocks.md)

@@ -15,6 +15,15 @@ pub struct NodeArguments {
     /// The node's TOML configuration
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Overrides data_directory
+    #[arg(long, value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+    /// Overrides runtime_dir, which holds the boot marker
+    #[arg(long, value_name = "DIR")]
+    runtime_dir: Option<PathBuf>,
+    /// Overrides health_address, where /health and /health/live also listen, without TLS
+    #[arg(long, value_name = "HOST:PORT")]
+    health_address: Option<String>,
     #[command(flatten)]
     log: LogArguments,
 }
@@ -34,7 +43,11 @@ enum LogFormat {
 }
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
-    let config = NodeConfig::load(&arguments.config)?;
+    let mut config = NodeConfig::load(&arguments.config)?;
+    let resolve_path = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
+    config.data_directory = resolve_path(&arguments.data_directory)?.unwrap_or(config.data_directory);
+    config.runtime_dir = resolve_path(&arguments.runtime_dir)?.or(config.runtime_dir);
+    config.health_address = arguments.health_address.clone().or(config.health_address);
     arguments.log.install_subscriber()?;
     zonemeta_server::run_node(config)
 }

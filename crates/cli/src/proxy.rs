@@ -20,6 +20,9 @@ pub struct ProxyArguments {
     /// Where HTTP/JSON, gRPC, /health and /metrics listen
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7301")]
     http_address: String,
+    /// Where /health and /health/live also listen, without TLS
+    #[arg(long, value_name = "HOST:PORT")]
+    health_address: Option<String>,
     /// Each thread has its own connections to the nodes [default: one per core]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
@@ -50,13 +53,26 @@ fn parse_role(text: &str) -> Result<Role, &'static str> {
 }
 
 pub fn run_proxy(arguments: ProxyArguments, client: &ClientArguments) -> Result<()> {
-    let ProxyArguments { listen_address, http_address, threads, log, testing_zone, testing_zone_rtt_us } =
-        arguments;
+    let ProxyArguments {
+        listen_address,
+        http_address,
+        health_address,
+        threads,
+        log,
+        testing_zone,
+        testing_zone_rtt_us,
+    } = arguments;
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let (mut client, thread_count) = (client.build_config()?, threads.map_or(core_count, usize::from));
     (client.zone, client.zone_round_trip) = (testing_zone, Duration::from_micros(testing_zone_rtt_us.into()));
     log.install_subscriber()?;
-    zonemeta_server::run_proxy(ProxyConfig { client, listen_address, http_address, thread_count })
+    zonemeta_server::run_proxy(ProxyConfig {
+        client,
+        listen_address,
+        http_address,
+        health_address,
+        thread_count,
+    })
 }
 
 pub fn add_proxy(arguments: &AddProxyArguments, is_json: bool) -> Result<()> {

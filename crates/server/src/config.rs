@@ -27,6 +27,8 @@ pub struct NodeConfig {
     /// Where the native protocol (TCP) and heartbeats (UDP) bind. Defaults to this node's address in `nodes`.
     pub listen_address: Option<String>,
     pub http_address: String,
+    /// Where `/health` and `/health/live` also listen, without TLS.
+    pub health_address: Option<String>,
     /// The rack or host that this node shares with others of its zone. Defaults to the host of its address.
     pub failure_domain: Option<String>,
     pub worker_count: Option<usize>,
@@ -84,6 +86,7 @@ impl NodeConfig {
             runtime_dir: None,
             listen_address: None,
             http_address,
+            health_address: None,
             failure_domain: None,
             worker_count: None,
             shards_per_node: None,
@@ -119,6 +122,7 @@ impl NodeConfig {
         ensure!(!self.data_directory.as_os_str().is_empty(), "data_directory is empty; expected a path");
         split_address("listen_address", self.get_listen_address())?;
         split_address("http_address", &self.http_address)?;
+        self.health_address.as_deref().map(|address| split_address("health_address", address)).transpose()?;
         self.failure_domain.as_deref().map_or(Ok(()), validate_failure_domain)?;
         validate_option("worker_count", self.worker_count, 1, 256)?;
         validate_option("shards_per_node", self.shards_per_node, 1, 1024)?;

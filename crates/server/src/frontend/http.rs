@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Router, middleware};
@@ -28,6 +28,7 @@ use zonemeta_transport::{Stream, accept_stream};
 
 use super::chunked_stream::ChunkedStream;
 use super::{Frontend, RequestWeight, load};
+use crate::monitoring::health::build_health_routes;
 use crate::network::listener::AcceptedSocket;
 
 /// Also closes an idle HTTP/1 connection, and is the interval of pings on an idle HTTP/2 connection.
@@ -100,10 +101,8 @@ impl Frontend {
         let is_loopback = listener.local_addr()?.ip().is_loopback();
         let health_process = process.clone();
         let (api_router, grpc) = zonemeta_http::build_router(is_loopback, move || health_process.is_ready());
-        let router = Router::new()
+        let router = build_health_routes()
             .route("/metrics", get(get_metrics))
-            .route("/health", get(get_health))
-            .route("/health/live", get(get_liveness))
             .route_layer(middleware::from_fn_with_state(is_loopback, zonemeta_http::reject_foreign_origin))
             .with_state(process)
             .merge(api_router);
@@ -239,18 +238,4 @@ fn configure_connection(executor: ChunkedStream) -> auto::Builder<ChunkedStream>
 
 async fn get_metrics(State(process): State<Arc<dyn Monitored>>) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], process.encode_metrics())
-}
-
-async fn get_health(State(process): State<Arc<dyn Monitored>>) -> impl IntoResponse {
-    match process.is_ready() {
-        true => (StatusCode::OK, "ready\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
-    }
-}
-
-async fn get_liveness(State(process): State<Arc<dyn Monitored>>) -> impl IntoResponse {
-    match process.is_live() {
-        true => (StatusCode::OK, "live\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "a worker is hung\n"),
-    }
 }

@@ -20,6 +20,7 @@ use crate::lifecycle::process::{drain_node, exit_with_error, install_handlers};
 use crate::lifecycle::read_errors::retry_read_errors;
 use crate::liveness::heartbeat_codec::HeartbeatCodec;
 use crate::liveness::heartbeat_socket::bind_heartbeat_socket;
+use crate::monitoring::health::{bind_health_listener, start_health_thread};
 use crate::monitoring::log_limiter::LogLimiter;
 use crate::monitoring::metrics::Metrics;
 use crate::network::listener::{bind_listener, resolve_listen_address};
@@ -44,6 +45,9 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     let _lock = lock_directory("data_directory", &config.data_directory)?;
     verify_cluster_is_stopped(&config, tls.as_ref())?;
     let http_listener = bind_listener(http_address)?;
+    let health_address = config.health_address.as_deref();
+    let health_listener =
+        health_address.map(|address| bind_health_listener("health_address", address)).transpose()?;
     let sockets = NodeSockets {
         listener: bind_listener(listen_address)?,
         heartbeat_socket: bind_heartbeat_socket(listen_address)?,
@@ -64,6 +68,7 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         cluster_id: Default::default(),
     });
     install_handlers(drain_node(process.clone()))?;
+    health_listener.map(|listener| start_health_thread(listener, process.clone())).transpose()?;
     let client = start_node_frontend(process.clone(), http_listener)?;
     open_and_serve(process, sockets, client).map_err(|error| exit_with_error(error))
 }

@@ -1,5 +1,6 @@
 //! Metrics and warnings for operators.
 
 pub(crate) mod clock_error;
+pub(crate) mod health;
 pub(crate) mod log_limiter;
 pub(crate) mod metrics;

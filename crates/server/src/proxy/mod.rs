@@ -17,6 +17,7 @@ use zonemeta_transport::{Identity, QueueBudget};
 
 use crate::frontend::{Frontend, FrontendSettings, Monitored, load, register_http_rejections};
 use crate::lifecycle::process::{build_runtime, install_handlers};
+use crate::monitoring::health::{bind_health_listener, start_health_thread};
 use crate::monitoring::log_limiter::LogLimiter;
 use crate::monitoring::metrics::encode_registry;
 use crate::network::listener::{bind_listener, resolve_listen_address};
@@ -35,6 +36,8 @@ pub struct ProxyConfig {
     pub client: ClientConfig,
     pub listen_address: String,
     pub http_address: String,
+    /// Where `/health` and `/health/live` also listen, without TLS.
+    pub health_address: Option<String>,
     pub thread_count: usize,
 }
 
@@ -55,7 +58,7 @@ struct Proxy {
 
 /// Runs a proxy in this process, and returns only if `config` is unusable. Call it outside any tokio runtime.
 pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
-    let ProxyConfig { mut client, listen_address, http_address, thread_count } = config;
+    let ProxyConfig { mut client, listen_address, http_address, health_address, thread_count } = config;
     if let Some(identity) = client.tls.as_ref().map(|tls| tls.get_identity()) {
         ensure!(
             matches!(identity, Identity::Proxy(_)),
@@ -73,6 +76,8 @@ pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
     };
     let listener = bind_address("--listen-address", &listen_address)?;
     let http_listener = bind_address("--http-address", &http_address)?;
+    let health_listener =
+        health_address.map(|address| bind_health_listener("--health-address", &address)).transpose()?;
     tracing::info!(listen_address, http_address, thread_count, has_tls, "starting a proxy");
 
     client.cluster_id = client.resolve_cluster_id();
@@ -91,6 +96,7 @@ pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
     let mut shared_nodes = Vec::new();
     runtime.block_on(proxy.check_cluster(&client, &ping_client))?;
     proxy.frontend.serve_http(http_listener, proxy.clone())?;
+    health_listener.map(|listener| start_health_thread(listener, proxy.clone())).transpose()?;
     let native_proxy = proxy.clone();
     proxy.frontend.serve_listener(listener, move |socket, client| {
         native_proxy.clone().serve_connection(socket, client)

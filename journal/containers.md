@@ -1,0 +1,41 @@
+# Containers, probes and the boot marker
+
+## Problem
+
+A model that evaluated 0.3.0 as an adopter could not run it on Kubernetes: with TLS, both health paths need a client certificate, which an HTTP probe cannot send.
+There was no image, and the documents did not say which kind of volume keeps the [boot marker](boot-marker.md).
+
+## Probes
+
+| Option | Verdict |
+|---|---|
+| An `exec` probe that runs the command line with the node's certificate | It starts a process every 2 s inside the node's CPU quota |
+| Optional client certificates on the HTTP port | Every route would then have to refuse anonymous callers, and a mistake would expose the API |
+| A plain listener on the frontend's threads | A round of their scheduler takes 100 ms or more under overload, and overload must not cause a restart |
+| **A plain listener with two routes, on its own thread** | Chosen. A connection counts as an unfinished handshake, so the existing limits bound it |
+
+Liveness is the existing `/health/live`, which passes until a worker has reported once and then stopped for 30 s. A startup probe on `/health` would restart a rebuild.
+The headless Service publishes unready pods: otherwise a new node has no name, no peer sends it a heartbeat, and it never becomes ready.
+
+## The marker's volume
+
+| Volume | Container restart | New pod, same host | Verdict |
+|---|---|---|---|
+| The container's `/dev/shm`, the default | Depends on the runtime | Lost | Its lifetime is not specified |
+| `hostPath` in `/run` | Kept | Kept | The `restricted` standard forbids it, and it needs a privileged step for its owner. It also leaves a marker on every former host, the one case that [a waiver makes unsafe](boot-marker.md#a-waiver-on-another-host) |
+| **`emptyDir` in memory** | Kept | Lost | Chosen. An upgrade by deleting pods counts as a reboot, which waits for nothing while all zones run |
+
+## One StatefulSet per node
+
+A StatefulSet per zone mounts one Secret in all its pods. With the list of nodes in each configuration, that Secret reaches its 1 MiB at about 60 nodes per zone, by calculation.
+It can also remove only its highest ordinal. One per node takes `node-N/` of `admin init` unchanged; three options of `zonemeta node` supply the container's paths.
+`OnDelete` is needed in both designs, because StatefulSets roll independently.
+
+## Wrong guess: a ready node has restored the redundancy
+
+The first test moved node 1 to a new address, waited for `/health`, and killed node 2. In 2 of 5 runs every shard then waited for node 2, with nodes 1 and 3 at 200.
+The likely sequence: node 2 resolved the new address first, and passed on the state that node 3 had delegated, so node 1 was ready. Node 3 had not yet revoked its suspension of the link, and node 2 was its only arbiter.
+That is a listed wait, and loses nothing. But a DNS cache of 30 s makes the window long enough for a drain of hosts to hit it, so the readiness probe starts after 40 s.
+The test now ends with `admin verify`.
+
+Making `/health` wait for every link would keep a node unready beside any dead peer, and so during a zone's outage.
