@@ -1,5 +1,6 @@
-"""Changes to the data directory of a node that is not running."""
+"""Changes to the files of a node. Only `evict_tables` may run while the node does."""
 
+import contextlib
 import os
 import random
 import shutil
@@ -94,3 +95,11 @@ def flip_last_log_batch(directory: Path) -> str:
     _, path, offset = max(blocks)
     flip_bit(path, offset)
     return f"{path.relative_to(directory)}@{offset}"
+
+
+def evict_tables(directory: Path) -> None:
+    """Drops the tables from the page cache. The node and the faults may remove any file meanwhile."""
+    with contextlib.suppress(FileNotFoundError):
+        for path in directory.glob(TABLE_PATTERN):
+            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

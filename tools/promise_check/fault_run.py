@@ -3,7 +3,9 @@
 import argparse
 import asyncio
 import signal
+from collections.abc import Callable
 
+import disk_damage
 from churn_faults import MIN_NODE_COUNT, summarize_churn
 from client import Client, ClientConfig, RunError
 from cluster import Cluster
@@ -14,6 +16,15 @@ from runbook_procedures import RunbookInjector
 
 SPLIT_INTERVAL_S = 2
 RESTORE_PORT_OFFSET = 900
+EVICTION_INTERVAL_S = 0.5
+
+
+async def evict_tables(cluster: Cluster, is_stopped: Callable[[], bool]) -> None:
+    """`memory_mib` does not limit the page cache, which would otherwise serve every read."""
+    while not is_stopped():
+        for node in list(cluster.nodes):
+            await asyncio.to_thread(disk_damage.evict_tables, node.data_directory)
+        await asyncio.sleep(EVICTION_INTERVAL_S)
 
 
 async def apply_faults(injector: RunbookInjector, options: argparse.Namespace) -> None:
@@ -50,8 +61,9 @@ async def record_and_check(
         restore_target = RestoreTarget(cluster.binary, options.base_port + RESTORE_PORT_OFFSET)
         async with run_load_processes(config, directory, seed, options.rate, restore_target) as is_stopped:
             splits = asyncio.create_task(injector.probes.split_shards(SPLIT_INTERVAL_S, is_stopped))
+            evictions = asyncio.create_task(evict_tables(cluster, lambda: is_stopped() or not options.memory_mib))
             await apply_faults(injector, options)
-        await splits
+        await asyncio.gather(splits, evictions)
         statistics["churn"] = summarize_churn(injector.events)
         injector.stop_nodes(cluster.nodes, signal.SIGKILL)
         injector.revive_nodes(cluster.nodes, signal.SIGKILL)

@@ -40,6 +40,8 @@ pub(crate) struct CallMemory {
     request_bytes: AtomicUsize,
     total: Arc<Semaphore>,
     waiting: Semaphore,
+    /// Lets one `get_status` run outside the budgets, which the calls to unavailable shards keep full.
+    status_permit: Arc<Semaphore>,
     buckets: Mutex<HashMap<String, Weak<Semaphore>>>,
 }
 
@@ -101,6 +103,7 @@ impl CallMemory {
             request_bytes: AtomicUsize::new(0),
             total: Arc::new(Semaphore::new(BUCKET_SHARE_COUNT * max_bucket_bytes)),
             waiting: Semaphore::new(max_waiting_bytes),
+            status_permit: Arc::new(Semaphore::new(1)),
             buckets: Mutex::default(),
         }
     }
@@ -151,6 +154,11 @@ impl CallMemory {
         }
         if size_bytes < MIN_RESERVED_BYTES {
             return Ok(CallReservation::default());
+        }
+        if matches!(call.iter_operations().next(), Some(Operation::GetStatus))
+            && let Ok(permit) = self.status_permit.clone().try_acquire_owned()
+        {
+            return Ok(CallReservation { permits: vec![permit], request: None });
         }
         // Boxed, so that the futures of small calls stay small.
         Box::pin(self.acquire_permits(bucket, request_bytes, size_bytes, timeout)).await
@@ -238,6 +246,18 @@ mod tests {
         assert!(reserve_memory(Operation::GetStatus).await.is_ok());
         drop(first);
         assert!(reserve_memory(Operation::ListBuckets).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn run_one_status_while_other_calls_hold_all_memory() {
+        let memory = CallMemory::new(4 << 20);
+        let _all_permits = memory.total.try_acquire_many(memory.total.available_permits() as u32).unwrap();
+        let reserve_status =
+            async || memory.reserve_memory(&Operation::GetStatus.into(), &mut Duration::from_millis(2)).await;
+        let first = reserve_status().await.unwrap();
+        assert_eq!(reserve_status().await.unwrap_err().code, ErrorCode::RetryLater);
+        drop(first);
+        assert!(reserve_status().await.is_ok());
     }
 
     /// Returns the bucket's field in JSON and in Protocol Buffers, each padded to the size of a batch.
