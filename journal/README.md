@@ -93,6 +93,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [A tagged encoding beside the positional one](tagged-encoding.md)
 - [Committing on an incomplete replica](tail.md)
 - [Enforcing a workload's environment on one machine](testbed.md)
+- [Named credentials](tenants.md)
 - [Text in records](text-records.md)
 - [Transport and threads](transport.md)
 - [Uncached reads: direct I/O and io_uring](uncached-reads.md)

@@ -3,9 +3,8 @@
 use std::io::Read;
 
 use anyhow::{Context, Result};
-use zonemeta_http::{execute_call, parse_request};
+use zonemeta_http::{Caller, execute_call, parse_request};
 use zonemeta_protocol::limits::{MAX_REQUEST_BYTES, validate_range};
-use zonemeta_transport::Role;
 
 use crate::output::print_json;
 use crate::session::Session;
@@ -20,6 +19,6 @@ pub async fn call_operation(session: &Session, name: &str) -> Result<()> {
     let (call, timeout) = parse_request(name, &body)?;
     // The nodes check the role of the certificate.
     print_json(
-        &execute_call(&session.client, Role::Administrator, call, session.timeout.unwrap_or(timeout)).await?,
+        &execute_call(&session.client, &Caller::LOCAL, call, session.timeout.unwrap_or(timeout)).await?,
     )
 }

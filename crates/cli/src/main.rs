@@ -7,6 +7,7 @@ mod call;
 mod catalog;
 mod changes;
 mod configure;
+mod credentials;
 mod dev;
 mod epochs;
 mod expiry_preview;
@@ -120,6 +121,9 @@ enum AdminCommand {
     UpdateInventory,
     /// Generate the credentials of proxies
     AddProxy(proxy::AddProxyArguments),
+    /// Issue, change, revoke and list named credentials, which can be limited to buckets
+    #[command(subcommand)]
+    Credential(credentials::CredentialCommand),
     /// Move leadership away from nodes, before maintenance
     Drain(membership::ModeArguments),
     /// Move all replicas away from nodes, and remove the nodes from the cluster
@@ -233,6 +237,9 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         }
         Command::Admin(AdminCommand::Upgrade(arguments)) => {
             upgrade::upgrade_cluster(&session.await?, &arguments).await
+        }
+        Command::Admin(AdminCommand::Credential(command)) => {
+            credentials::run_credential_command(&session.await?, command).await
         }
         Command::Admin(AdminCommand::Holds(command)) => {
             holds::run_hold_command(&session.await?, command).await

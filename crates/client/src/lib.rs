@@ -52,5 +52,6 @@ pub use listing::ListingMerge;
 pub use operations::ChangeReader;
 pub use operations::Paginator;
 pub use options::{AttemptCounts, CoreSettings, Options, RetryPolicy};
+pub use tasks::find_garbage_bucket_id;
 pub use traffic::{Traffic, TrafficCounter};
 pub use zonemeta_transport::{TlsContext as ClientTls, TlsFiles};

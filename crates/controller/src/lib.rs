@@ -6,6 +6,7 @@ mod bucket_updates;
 mod cache;
 mod catalog;
 mod counters;
+mod credentials;
 mod descriptor_exchange;
 mod epochs;
 mod load_trend;

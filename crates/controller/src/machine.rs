@@ -19,6 +19,7 @@ use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
 use crate::arbiter_needs::ArbiterReports;
 use crate::catalog::Catalog;
 use crate::counters::Counters;
+use crate::credentials::Credentials;
 use crate::epochs::EpochProgress;
 use crate::measurements::Measurements;
 use crate::pending_fences::PendingFences;
@@ -82,6 +83,7 @@ pub struct ControlMachine {
     pub(crate) arbiter_reports: ArbiterReports,
     pub(crate) planning: Planning,
     pub(crate) retention: Retention,
+    pub(crate) credentials: Credentials,
     /// Whether no earlier leader has committed a proposal.
     pub(crate) is_new_cluster: bool,
     pub(crate) epoch_progress: EpochProgress,
@@ -124,6 +126,7 @@ impl ControlMachine {
             arbiter_reports: ArbiterReports::default(),
             planning: Planning::default(),
             retention: Retention::default(),
+            credentials: Credentials::default(),
             is_new_cluster: machine_state.is_empty(),
             epoch_progress: EpochProgress::default(),
             reconciliation: ReconciliationProgress::default(),
@@ -280,6 +283,9 @@ impl ControlMachine {
             }
             ControlRequest::Hold(request) => {
                 return self.evaluate_hold_request(context, (**request).clone()).map(ControlResponse::Hold);
+            }
+            ControlRequest::Credential(request) => {
+                return self.evaluate_credential_request(context, request).map(ControlResponse::Credential);
             }
             ControlRequest::ReportRetention { descriptor, version } => {
                 self.handle_retention_report(context, descriptor, *version)?;
@@ -445,6 +451,7 @@ impl ControlMachine {
 
     fn finish_loading(&mut self, context: &mut MachineContext<'_>, stored: StoredState) {
         self.settings = stored.settings;
+        stored.credentials.into_iter().for_each(|stored| self.credentials.insert_credential(stored.0.0));
         self.retention.load_rows(stored.retention.0, stored.holds.into_iter().map(|hold| hold.0).collect());
         // A recovery can lose changes, whose delayed copies must match no later count.
         self.change_count = stored.change_count.max(self.catalog.counters.get_era() << ERA_SHIFT);

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use zonemeta_protocol::{
-    BucketId, CatalogEntry, ClusterSettings, HoldState, NodeMode, RequestFences, ShardId, UpdateState, codec,
-    declare_stored_types,
+    BucketId, CatalogEntry, ClusterSettings, Credential, HoldState, NodeMode, RequestFences, ShardId,
+    UpdateState, codec, declare_stored_types,
 };
 use zonemeta_replication::row_keys::encode_shard_key;
 use zonemeta_storage::{RowReader, ScanStep, StorageResult};
@@ -15,9 +15,12 @@ use crate::topology::{MapChange, Subject};
 
 declare_stored_types!(
     "rows",
-    [Counters, MapChange, Subject, RetentionState, StoredHold],
-    nested_enums = [zonemeta_protocol::HoldKind, HoldState, NodeMode]
+    [Counters, MapChange, Subject, RetentionState, StoredHold, StoredCredential],
+    nested_enums = [zonemeta_protocol::CredentialRole, zonemeta_protocol::HoldKind, HoldState, NodeMode]
 );
+
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(crate) struct StoredCredential(pub Credential);
 
 const SETTINGS_KIND: u8 = 1;
 /// The latest change of each node and shard, with its version.
@@ -36,6 +39,7 @@ const CHANGE_TOKENS_KIND: u8 = 25;
 const REMOVED_ADDRESS_KIND: u8 = 28;
 const RETENTION_KIND: u8 = 36;
 const HOLD_KIND: u8 = 37;
+const CREDENTIAL_KIND: u8 = 44;
 
 /// A key and a value.
 pub(crate) type Row = (Vec<u8>, Vec<u8>);
@@ -55,6 +59,7 @@ pub(crate) struct StoredState {
     pub pending_fences: Vec<(String, RequestFences)>,
     pub retention: codec::Tagged<RetentionState>,
     pub holds: Vec<codec::Tagged<StoredHold>>,
+    pub credentials: Vec<codec::Tagged<StoredCredential>>,
 }
 
 fn encode_row_key(kind: u8, name: &[u8]) -> Vec<u8> {
@@ -171,6 +176,13 @@ pub(crate) fn encode_hold(stored: &StoredHold) -> Row {
     (encode_hold_key(stored.hold.hold_id), codec::encode_stored(&codec::Tagged(stored)))
 }
 
+pub(crate) fn encode_credential(credential: &Credential) -> Row {
+    (
+        encode_row_key(CREDENTIAL_KIND, credential.name.as_bytes()),
+        codec::encode_stored(&codec::Tagged(StoredCredential(credential.clone()))),
+    )
+}
+
 pub(crate) fn load_state(reader: &dyn RowReader) -> StorageResult<StoredState> {
     Ok(StoredState {
         settings: load_rows(reader, SETTINGS_KIND)?.pop().unwrap_or_default(),
@@ -186,6 +198,7 @@ pub(crate) fn load_state(reader: &dyn RowReader) -> StorageResult<StoredState> {
         pending_fences: load_rows(reader, PENDING_FENCES_KIND)?,
         retention: load_rows(reader, RETENTION_KIND)?.pop().unwrap_or_default(),
         holds: load_rows(reader, HOLD_KIND)?,
+        credentials: load_rows(reader, CREDENTIAL_KIND)?,
     })
 }
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use zonemeta_client::{Client, Options};
-use zonemeta_protocol::{Error, Operation, ReadChanges};
-use zonemeta_transport::Role;
+use zonemeta_protocol::{Error, ErrorCode, Operation, ReadChanges};
 
+use crate::authorization::{Caller, Execution};
 use crate::response::{BatchResult, SuccessBody};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,20 +47,28 @@ impl Call {
 
 pub async fn execute_call(
     client: &Client,
-    role: Role,
+    caller: &Caller,
     call: Call,
     timeout: Duration,
 ) -> Result<SuccessBody, Error> {
     let options = Options::with_timeout(timeout);
     match call {
         Call::Single(operation) => {
-            role.authorize_operation(&operation)?;
+            if caller.authorize_operation(&operation)? == Execution::Limited {
+                let output = Box::pin(caller.execute_limited_operation(client, *operation, options)).await?;
+                return Ok(SuccessBody::from_output(output, String::new()));
+            }
             let key = get_read_key(&operation);
             let output = client.start_operation(*{ operation }, options);
             Ok(SuccessBody::from_output(output.await?, key))
         }
         Call::Batch(requests) => {
-            requests.iter().flatten().try_for_each(|operation| role.authorize_operation(operation))?;
+            for operation in requests.iter().flatten() {
+                if caller.authorize_operation(operation)? != Execution::Direct {
+                    let message = format!("{caller} cannot send {} in a batch", operation.get_name());
+                    return Err(Error::new(ErrorCode::PermissionDenied, message));
+                }
+            }
             let keys: Vec<_> = requests
                 .iter()
                 .map(|request| request.as_ref().map(get_read_key).map_err(Error::clone))

@@ -1,4 +1,4 @@
-//! What the requests of one connection share: the caller's role, their queueing delay and their unsent responses.
+//! What the requests of one connection share: the caller, their queueing delay and their unsent responses.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -16,8 +16,9 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use zonemeta_client::Client;
 use zonemeta_protocol::{Error, ErrorCode};
-use zonemeta_transport::{Role, read_monotonic_clock};
+use zonemeta_transport::read_monotonic_clock;
 
+use crate::Caller;
 use crate::call_memory::RetryFilter;
 use crate::shared_budget::{CallerUsage, Reservation, SharedBudget, get_caller_usage};
 
@@ -40,8 +41,8 @@ const QUEUE_DELAY_INTERVAL: Duration = Duration::from_millis(5);
 /// The host inserts an `Arc` of it into each request, as an extension.
 pub struct Connection {
     pub(crate) client: Client,
-    pub(crate) role: Role,
-    pub(crate) caller: Arc<CallerUsage>,
+    pub(crate) caller: Caller,
+    pub(crate) usage: Arc<CallerUsage>,
     read_queue_delay: Box<dyn Fn() -> Duration + Send + Sync>,
     /// When `read_queue_delay` is next due, in nanoseconds of the monotonic clock.
     queue_delay_due_ns: AtomicU64,
@@ -74,14 +75,14 @@ impl Connection {
     pub fn new(
         client: Client,
         remote_address: IpAddr,
-        role: Role,
+        caller: Caller,
         read_queue_delay: impl Fn() -> Duration + Send + Sync + 'static,
         is_admitted: fn() -> bool,
     ) -> Connection {
         Connection {
             client,
-            role,
-            caller: get_caller_usage(remote_address, role),
+            usage: get_caller_usage(remote_address, caller.get_certificate_role()),
+            caller,
             read_queue_delay: Box::new(read_queue_delay),
             queue_delay_due_ns: AtomicU64::new(0),
             is_admitted,
@@ -176,13 +177,13 @@ impl ResponseBudget {
 
     fn add_bytes(&self, connection: &Connection, size_bytes: usize) {
         if size_bytes > MAX_UNCOUNTED_BYTES {
-            self.unsent_bytes.add_usage(&connection.caller, size_bytes);
+            self.unsent_bytes.add_usage(&connection.usage, size_bytes);
         }
     }
 
     fn remove_bytes(&self, connection: &Connection, size_bytes: usize) {
         if size_bytes > MAX_UNCOUNTED_BYTES {
-            self.unsent_bytes.remove_usage(&connection.caller, size_bytes);
+            self.unsent_bytes.remove_usage(&connection.usage, size_bytes);
         }
     }
 
@@ -196,7 +197,7 @@ impl ResponseBudget {
         let connection_limit_bytes = self.unsent_bytes.limit / CONNECTION_BUDGET_DIVISOR;
         let (scope, limit) = if connection.unsent.lock().unwrap().size_bytes >= connection_limit_bytes {
             ("connection", connection_limit_bytes)
-        } else if let Err(reached_limit) = self.unsent_bytes.check_capacity(&connection.caller, 1) {
+        } else if let Err(reached_limit) = self.unsent_bytes.check_capacity(&connection.usage, 1) {
             reached_limit
         } else {
             return Ok(());
@@ -342,7 +343,7 @@ mod tests {
         // No test executes an operation, so the client never dials.
         let client =
             Client::new(zonemeta_client::ClientConfig::new(vec!["unused.invalid:1".into()])).unwrap();
-        Arc::new(Connection::new(client, address, Role::ReadWrite, || Duration::from_millis(300), || true))
+        Arc::new(Connection::new(client, address, Caller::LOCAL, || Duration::from_millis(300), || true))
     }
 
     fn admit_bytes(
@@ -354,7 +355,7 @@ mod tests {
         static PERMITS: LazyLock<SharedBudget> =
             LazyLock::new(|| SharedBudget::new(0, 0, |caller| &caller.request_count));
         let body = EncodedBody { data: vec![0; size_bytes], is_read };
-        budget.admit_response(connection.clone(), PERMITS.create_reservation(&connection.caller), body, None)
+        budget.admit_response(connection.clone(), PERMITS.create_reservation(&connection.usage), body, None)
     }
 
     #[tokio::test]

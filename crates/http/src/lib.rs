@@ -4,6 +4,7 @@
 //! The host owns the listener, TLS, the connection limit and the header timeout, and authenticates each
 //! request by inserting a [`Connection`] extension.
 
+mod authorization;
 mod body;
 mod budgets;
 mod call;
@@ -23,11 +24,12 @@ use std::time::Duration;
 
 use axum::extract::Request;
 use axum::http::{HeaderValue, Method, StatusCode};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use axum::{Router, middleware};
 use zonemeta_protocol::{Error, ErrorCode};
 
+pub use crate::authorization::{Caller, CredentialDirectory, Execution, write_audit_line};
 use crate::body::BufferedBody;
 pub use crate::body::compute_max_request_count;
 use crate::budgets::get_budgets;
@@ -61,6 +63,18 @@ pub fn build_router(
     (router, MetadataService { is_loopback })
 }
 
+/// Returns the refusal of a path that the connection's caller may not use. A path that this list omits is denied to a
+/// credential that is limited to buckets. Operations are authorized once they are parsed.
+pub fn find_path_refusal(connection: &Connection, path: &str) -> Option<Response> {
+    const OPEN_PREFIXES: [&str; 3] = [PATH_PREFIX, "/grpc.health.", "/grpc.reflection."];
+    if OPEN_PREFIXES.iter().any(|prefix| path.starts_with(prefix))
+        || matches!(path, "/health" | "/health/live")
+    {
+        return None;
+    }
+    connection.caller.authorize_cluster_path(path).err().map(|error| Failure::from(error).into_response())
+}
+
 /// Lets a client verify that a response belongs to its request.
 async fn repeat_call_id(request: Request, next: middleware::Next) -> Response {
     const NAME: &str = "zonemeta-call-id";
@@ -81,7 +95,7 @@ async fn handle_operation(request: Request) -> Result<Response, Failure> {
     // The body is read before any rejection: closing a connection with unread data resets it, and the reset
     // can discard the response.
     let connection = Connection::from_extensions(&parts.extensions);
-    let caller = connection.as_ref().map(|connection| connection.caller.clone()).unwrap_or_default();
+    let caller = connection.as_ref().map(|connection| connection.usage.clone()).unwrap_or_default();
     let BufferedBody { bytes, reservation: _reservation, permit } =
         get_budgets().body_reader.read_body(&caller, body).await?;
     let connection = connection?;
@@ -119,7 +133,7 @@ async fn serve_call(
         get_budgets().response_budget.check_capacity(connection)?;
     }
     let is_read = call.is_read();
-    let body = execute_call(&connection.client, connection.role, call, timeout).await?;
+    let body = execute_call(&connection.client, &connection.caller, call, timeout).await?;
     Ok(EncodedBody { data: encode_body(body)?, is_read })
 }
 

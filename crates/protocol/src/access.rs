@@ -110,10 +110,16 @@ impl ShardRequest {
 impl ControlRequest {
     /// Whether nodes send the request for themselves, so that its rate does not depend on the clients.
     pub fn is_node_traffic(&self) -> bool {
-        matches!(self, ControlRequest::SyncCatalog(_)) || self.get_access() == Access::Coordinate
+        match self {
+            ControlRequest::SyncCatalog(_) => true,
+            ControlRequest::Credential(request) => {
+                matches!(**request, crate::CredentialRequest::ListChanges { .. })
+            }
+            _ => self.get_access() == Access::Coordinate,
+        }
     }
 
-    fn get_access(&self) -> Access {
+    pub(crate) fn get_access(&self) -> Access {
         match self {
             ControlRequest::GetBucket { .. }
             | ControlRequest::ListBuckets { .. }
@@ -136,6 +142,7 @@ impl ControlRequest {
             | ControlRequest::Retired
             | ControlRequest::PurgeBucket { .. } => Access::Administer,
             ControlRequest::Hold(request) => request.get_access(),
+            ControlRequest::Credential(request) => request.get_access(),
             ControlRequest::Placement(request) => match **request {
                 PlacementRequest::GetStatus { change: None }
                 | PlacementRequest::GetChangeCount

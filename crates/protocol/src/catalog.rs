@@ -241,6 +241,8 @@ pub enum ControlRequest {
     ReportRetention { descriptor: Box<crate::ShardDescriptor>, version: Option<u64> },
     /// Returns `Changes`.
     SyncCatalog(crate::CatalogSync),
+    /// Returns `Credential`.
+    Credential(Box<crate::CredentialRequest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -255,4 +257,5 @@ pub enum ControlResponse {
     Changes(crate::CatalogChanges),
     /// Of current and deleted buckets. An unknown ID is omitted.
     Names(Vec<(BucketId, String)>),
+    Credential(crate::CredentialResponse),
 }

@@ -5,6 +5,7 @@
 
 mod access;
 mod administration;
+mod audit;
 mod bootstrap;
 mod bucket_compatibility;
 mod bucket_descriptor;
@@ -15,6 +16,7 @@ mod catalog;
 mod catalog_query;
 mod change_log;
 pub mod codec;
+mod credential;
 mod descriptor_pages;
 mod disk_fullness;
 mod error;
@@ -59,6 +61,7 @@ mod write_pacer;
 
 pub use access::Access;
 pub use administration::*;
+pub use audit::AuditEntry;
 pub use bootstrap::BootstrapRequest;
 pub use bucket_compatibility::PROBE_ATTEMPT;
 pub use bucket_descriptor::*;
@@ -68,6 +71,7 @@ pub use bulk_scan::*;
 pub use catalog::*;
 pub use catalog_query::*;
 pub use change_log::*;
+pub use credential::*;
 pub use descriptor_pages::*;
 pub use disk_fullness::*;
 pub use error::*;

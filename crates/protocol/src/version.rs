@@ -54,6 +54,7 @@ pub enum Feature {
     GarbageHolds,
     /// [`crate::WriteOutcome::MarkerDeleted`].
     MarkerOutcomes,
+    NamedCredentials,
 }
 
 impl Feature {

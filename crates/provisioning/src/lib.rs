@@ -183,12 +183,17 @@ impl NodeGenerator {
     pub fn write_proxy(&self, role: Role, host: &str) -> anyhow::Result<PathBuf> {
         let host = host.trim_matches(['[', ']']);
         validate_host(host)?;
-        let directory = self.get_directory(Identity::Proxy(role), Some(host));
-        if directory.exists() {
-            Ok(directory)
-        } else {
-            self.write_directory(Identity::Proxy(role), Some(host), None)
-        }
+        self.write_missing_directory(Identity::Proxy(role), Some(host))
+    }
+
+    /// Returns the directory of a named credential. One that exists stays.
+    pub fn write_credential(&self, name: &str) -> anyhow::Result<PathBuf> {
+        self.write_missing_directory(Identity::from_credential_name(name)?, None)
+    }
+
+    fn write_missing_directory(&self, identity: Identity, host: Option<&str>) -> anyhow::Result<PathBuf> {
+        let directory = self.get_directory(identity, host);
+        if directory.exists() { Ok(directory) } else { self.write_directory(identity, host, None) }
     }
 
     fn get_directory(&self, identity: Identity, host: Option<&str>) -> PathBuf {
@@ -322,8 +327,8 @@ fn find_subject(directory: &Path) -> anyhow::Result<Option<(Identity, Option<Str
     if let Some((label, host)) = directory.file_name().and_then(|name| name.to_str()?.split_once('@')) {
         return Ok(Identity::from_label(label).map(|identity| (identity, Some(host.to_owned()))));
     }
-    let identity = Identity::CLIENTS.into_iter().find(|identity| directory.ends_with(identity.to_string()));
-    Ok(identity.map(|identity| (identity, None)))
+    let identity = directory.file_name().and_then(|name| Identity::from_label(name.to_str()?));
+    Ok(identity.filter(|identity| !identity.is_server()).map(|identity| (identity, None)))
 }
 
 fn build_configs(hosts: &[HostSpec]) -> anyhow::Result<Vec<NodeConfig>> {

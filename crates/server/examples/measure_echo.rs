@@ -13,8 +13,8 @@ use rustix::time::{ClockId, clock_gettime};
 use zonemeta_protocol::{Hello, MonotonicTime, codec};
 use zonemeta_provisioning::{HostSpec, generate_cluster};
 use zonemeta_transport::{
-    DialOptions, FrameSocket, Poller, Received, SocketBuffers, TlsContext, TlsFiles, Waker,
-    accept_frame_socket, dial_frame_socket, encode_frame, read_monotonic_clock,
+    DialOptions, FrameSocket, Poller, Received, SocketBuffers, TlsContext, TlsFiles, Waker, accept_handshake,
+    dial_frame_socket, encode_frame, read_monotonic_clock,
 };
 
 const DURATION: Duration = Duration::from_secs(3);
@@ -106,7 +106,9 @@ async fn connect_sockets(
     let options = DialOptions { tls: Some(tls.clone()), ..DialOptions::default() };
     let mut pairs = Vec::new();
     for _ in 0..connection_count {
-        let accepted = async { accept_frame_socket(listener.accept().await?.0, &hello, Some(tls)).await };
+        let accepted = async {
+            accept_handshake(listener.accept().await?.0, &hello, Some(tls)).await?.into_frame_socket()
+        };
         pairs.push(tokio::try_join!(dial_frame_socket(&address, &hello, &options), accepted)?);
     }
     Ok(pairs.into_iter().unzip())

@@ -11,6 +11,7 @@ use zonemeta_transport::TlsContext;
 use crate::NodeConfig;
 use crate::monitoring::log_limiter::LogLimiter;
 use crate::monitoring::metrics::Metrics;
+use crate::proxy::Proxy;
 use crate::threads::inbox::Inbox;
 
 /// Lasts as long as the process.
@@ -27,6 +28,8 @@ pub(crate) struct ProcessState {
     pub map: OnceLock<Arc<SharedMap>>,
     /// Likewise. The node's own clients share it.
     pub cluster_id: Arc<OnceLock<ClusterId>>,
+    /// Serves the native connections of named credentials. Set with the frontend.
+    pub proxy: OnceLock<Arc<Proxy>>,
 }
 
 impl ProcessState {

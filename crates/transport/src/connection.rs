@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -56,7 +56,8 @@ pub struct Connection {
     pub write_half: WriteHalf,
     /// With TLS, its `node_id`, if set, matches the remote certificate.
     pub remote_hello: Hello,
-    pub remote_role: Role,
+    /// `None` without TLS.
+    pub remote_identity: Option<Identity>,
 }
 
 #[derive(Clone, Debug)]
@@ -88,7 +89,7 @@ enum Socket {
 }
 
 /// A socket after the `Hello` exchange.
-struct Handshake {
+pub struct Handshake {
     socket: Socket,
     buffer: FrameBuffer,
     remote_hello: Hello,
@@ -114,16 +115,7 @@ pub async fn accept(
     hello: &Hello,
     tls: Option<&TlsContext>,
 ) -> Result<Connection, TransportError> {
-    run_accepting_handshake(socket, hello, tls).await.map(Handshake::into_connection)
-}
-
-/// Like [`accept`], but the result is not bound to the runtime.
-pub async fn accept_frame_socket(
-    socket: TcpStream,
-    hello: &Hello,
-    tls: Option<&TlsContext>,
-) -> Result<FrameSocket, TransportError> {
-    run_accepting_handshake(socket, hello, tls).await?.into_frame_socket()
+    accept_handshake(socket, hello, tls).await.map(Handshake::into_connection)
 }
 
 /// Like [`accept`], without the `Hello` exchange, for HTTP.
@@ -159,8 +151,7 @@ async fn dial_socket(address: &str, options: &DialOptions) -> Result<(Socket, So
                 Socket::from_tls(tls.get_connector().connect(server_name, socket).await?.into(), tls)?
             }
         };
-        if let Some(identity) = socket.get_identity().filter(|identity| Identity::CLIENTS.contains(identity))
-        {
+        if let Some(identity) = socket.get_identity().filter(|identity| !identity.is_server()) {
             let message = format!("the remote certificate is for {identity}; expected a node or a proxy");
             return Err(TransportError::Unauthenticated(message));
         }
@@ -169,7 +160,8 @@ async fn dial_socket(address: &str, options: &DialOptions) -> Result<(Socket, So
     .await
 }
 
-async fn run_accepting_handshake(
+/// Like [`accept`], for a listener that selects the kind of connection by the remote identity.
+pub async fn accept_handshake(
     socket: TcpStream,
     hello: &Hello,
     tls: Option<&TlsContext>,
@@ -197,17 +189,6 @@ async fn authenticate_accepted_socket(
 
 fn is_closed_by_remote(socket: &TcpStream) -> bool {
     poll(&mut [PollFd::new(socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
-}
-
-/// Without TLS a node listens only on loopback, and every caller is an administrator.
-fn derive_role(identity: Option<Identity>) -> Role {
-    identity.map_or(Role::Administrator, Identity::get_role)
-}
-
-impl Stream {
-    pub fn get_role(&self) -> Role {
-        derive_role(self.identity)
-    }
 }
 
 impl Socket {
@@ -245,14 +226,29 @@ impl Socket {
 }
 
 impl Handshake {
-    fn into_connection(self) -> Connection {
-        let Stream { read_half, write_half, identity } = self.socket.into_stream();
-        let reader = FrameReader::with_buffer(read_half, self.buffer);
-        Connection { reader, write_half, remote_hello: self.remote_hello, remote_role: derive_role(identity) }
+    pub fn get_identity(&self) -> Option<Identity> {
+        self.socket.get_identity()
     }
 
-    fn into_frame_socket(self) -> Result<FrameSocket, TransportError> {
-        let remote_role = derive_role(self.socket.get_identity());
+    /// Moves the socket to the current runtime, and returns its new descriptor.
+    pub fn register_socket(&mut self) -> io::Result<RawFd> {
+        let socket = match &mut self.socket {
+            Socket::Tcp(socket) => socket,
+            Socket::Tls(stream, _) => stream.get_mut().0,
+        };
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(socket.as_raw_fd())
+    }
+
+    pub fn into_connection(self) -> Connection {
+        let Stream { read_half, write_half, identity } = self.socket.into_stream();
+        let reader = FrameReader::with_buffer(read_half, self.buffer);
+        Connection { reader, write_half, remote_hello: self.remote_hello, remote_identity: identity }
+    }
+
+    /// The result is not bound to the runtime.
+    pub fn into_frame_socket(self) -> Result<FrameSocket, TransportError> {
+        let remote_role = Role::from_identity(self.socket.get_identity());
         let (socket, tls) = match self.socket {
             Socket::Tcp(socket) => (socket, None),
             Socket::Tls(stream, _) => match *stream {

@@ -2,12 +2,17 @@
 
 use std::fmt;
 
-use zonemeta_protocol::{Access, ClusterId, Error, ErrorCode, NodeId, Operation, RequestBody};
+use zonemeta_protocol::{
+    Access, ClusterId, CredentialRole, Error, ErrorCode, MAX_CREDENTIAL_NAME_BYTES, NodeId, Operation,
+    RequestBody, validate_credential_name,
+};
 
 /// A DNS name in every certificate of a node or a proxy, and in no other. Dialers verify it in place of the host name.
 pub const NODE_SERVER_NAME: &str = "node.zonemeta.invalid";
 /// Ends each DNS name that states an [`Identity`].
 pub const IDENTITY_SUFFIX: &str = ".zonemeta.invalid";
+
+pub type CredentialName = arrayvec::ArrayString<MAX_CREDENTIAL_NAME_BYTES>;
 
 /// Returns the DNS name that restricts a certificate to one cluster. Release 0.3.0 ignores it.
 pub fn format_cluster_name(cluster_id: ClusterId) -> String {
@@ -23,6 +28,8 @@ pub(crate) fn parse_cluster_name(dns_name: &str) -> Option<Result<ClusterId, Str
 /// Each role may do everything that the roles before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Role {
+    /// Permits nothing. The certificate states a name, whose role only the controller knows.
+    Named,
     ReadOnly,
     ReadWrite,
     Administrator,
@@ -30,9 +37,25 @@ pub enum Role {
     Node,
 }
 
+impl From<CredentialRole> for Role {
+    fn from(role: CredentialRole) -> Role {
+        match role {
+            CredentialRole::ReadOnly => Role::ReadOnly,
+            CredentialRole::ReadWrite => Role::ReadWrite,
+            CredentialRole::Administrator => Role::Administrator,
+        }
+    }
+}
+
 impl Role {
+    /// Without TLS a node listens only on loopback, and every caller is an administrator.
+    pub fn from_identity(identity: Option<Identity>) -> Role {
+        identity.map_or(Role::Administrator, Identity::get_role)
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
+            Role::Named => "named",
             Role::ReadOnly => "read-only",
             Role::ReadWrite => "read-write",
             Role::Administrator => "administrator",
@@ -80,6 +103,8 @@ pub enum Identity {
     Node(NodeId),
     /// Serves callers. Each has the lower of its own role and this one.
     Proxy(Role),
+    /// Release 0.3.0 finds no identity in `credential-NAME.zonemeta.invalid`, and refuses the certificate.
+    Named(CredentialName),
 }
 
 impl Identity {
@@ -92,7 +117,17 @@ impl Identity {
             Identity::Administrator => Role::Administrator,
             Identity::Node(_) => Role::Node,
             Identity::Proxy(role) => role,
+            Identity::Named(_) => Role::Named,
         }
+    }
+
+    pub fn is_server(self) -> bool {
+        matches!(self, Identity::Node(_) | Identity::Proxy(_))
+    }
+
+    pub fn from_credential_name(name: &str) -> Result<Identity, Error> {
+        validate_credential_name(name)?;
+        Ok(Identity::Named(name.try_into().expect("a valid name has at most MAX_CREDENTIAL_NAME_BYTES")))
     }
 
     pub fn to_dns_name(self) -> String {
@@ -110,6 +145,7 @@ impl Identity {
         match label.split_once('-') {
             Some(("node", node_id)) => node_id.parse().ok().map(|node_id| Identity::Node(NodeId(node_id))),
             Some(("proxy", role)) => find_client(role).map(|client| Identity::Proxy(client.get_role())),
+            Some(("credential", name)) => Identity::from_credential_name(name).ok(),
             _ => find_client(label),
         }
     }
@@ -120,6 +156,7 @@ impl fmt::Display for Identity {
         match self {
             Identity::Node(node_id) => write!(formatter, "node-{node_id}"),
             Identity::Proxy(role) => write!(formatter, "proxy-{role}"),
+            Identity::Named(name) => write!(formatter, "credential-{name}"),
             _ => self.get_role().fmt(formatter),
         }
     }

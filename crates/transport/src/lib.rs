@@ -22,15 +22,15 @@ mod tls;
 
 pub use clock::{PreciseTimer, read_clocks, read_monotonic_clock};
 pub use connection::{
-    Connection, DialOptions, ReadHalf, Stream, WriteHalf, accept, accept_frame_socket, accept_stream, dial,
-    dial_frame_socket, dial_stream,
+    Connection, DialOptions, Handshake, ReadHalf, Stream, WriteHalf, accept, accept_handshake, accept_stream,
+    dial, dial_frame_socket, dial_stream,
 };
 pub use connector::{connect_addresses, demote_address};
 pub use error::TransportError;
 pub use frame_reader::FrameReader;
 pub use frame_socket::{FrameSocket, Received, SocketBuffers};
 pub use frame_writer::{FrameSender, FrameWriter, QueueBudget, SendError, create_frame_queue, encode_frame};
-pub use identity::{IDENTITY_SUFFIX, Identity, NODE_SERVER_NAME, Role, format_cluster_name};
+pub use identity::{CredentialName, IDENTITY_SUFFIX, Identity, NODE_SERVER_NAME, Role, format_cluster_name};
 pub use poller::{Poller, SocketEvent, Waker};
 pub use resolver::{find_cached_addresses, prefetch_addresses, resolve_address};
 pub use tls::{TlsContext, TlsFiles};

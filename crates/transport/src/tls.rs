@@ -85,7 +85,7 @@ impl Credentials {
                 .verify_for_usage(algorithms, roots, intermediates, UnixTime::now(), usage, None, None)
                 .map(drop)
         };
-        if matches!(self.identity, Identity::Node(_) | Identity::Proxy(_)) {
+        if self.identity.is_server() {
             verify_usage(webpki::KeyUsage::server_auth())?;
             let name = ServerName::try_from(NODE_SERVER_NAME).expect("NODE_SERVER_NAME is a DNS name");
             certificate.verify_is_valid_for_subject_name(&name)?;
@@ -107,8 +107,10 @@ impl Credentials {
     fn validate_replacement(&self, replacement: &Credentials) -> Result<(), String> {
         match (self.identity, replacement.identity) {
             (Identity::Proxy(_), Identity::Proxy(_)) => {}
-            (current, new)
-                if current == new || [current, new].iter().all(|id| Identity::CLIENTS.contains(id)) => {}
+            (current, new) if current == new => {}
+            // A node serves a named credential as a proxy would, and a running client cannot change to that.
+            (Identity::Named(_), Identity::Named(_)) => {}
+            (current, new) if [current, new].iter().all(|id| Identity::CLIENTS.contains(id)) => {}
             (current, new) => return Err(format!("the certificate is for {new}; expected {current}")),
         }
         match replacement.verify_certificate() {

@@ -17,7 +17,14 @@ async fn accept_after_bytes(bytes: &[u8]) -> (std::net::TcpStream, FrameSocket) 
     let mut greeting = Vec::new();
     encode_frame(&HELLO, &mut greeting);
     dialer.write_all(&[&greeting, bytes].concat()).unwrap();
-    (dialer, accept_frame_socket(listener.accept().await.unwrap().0, &HELLO, None).await.unwrap())
+    (
+        dialer,
+        accept_handshake(listener.accept().await.unwrap().0, &HELLO, None)
+            .await
+            .unwrap()
+            .into_frame_socket()
+            .unwrap(),
+    )
 }
 
 #[tokio::test]
@@ -33,7 +40,8 @@ async fn keep_the_frames_that_follow_a_hello_and_time_out_a_partial_one() {
 async fn resume_a_blocked_write_on_events_alone() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, options) = (listener.local_addr().unwrap().to_string(), DialOptions::default());
-    let accepted = async { accept_frame_socket(listener.accept().await?.0, &HELLO, None).await };
+    let accepted =
+        async { accept_handshake(listener.accept().await?.0, &HELLO, None).await?.into_frame_socket() };
     let (mut receiver, mut sender) =
         tokio::try_join!(dial_frame_socket(&address, &HELLO, &options), accepted).unwrap();
     let (mut poller, mut buffers) = (Poller::new(&Waker::new().unwrap()).unwrap(), SocketBuffers::default());

@@ -38,7 +38,7 @@ async fn accept_the_same_cluster_and_an_unknown_one() {
         assert_eq!(dialed.unwrap().remote_hello, build_hello(Some(7)));
         let accepted = accepted.unwrap();
         assert_eq!(
-            (accepted.remote_hello, accepted.remote_role),
+            (accepted.remote_hello, Role::from_identity(accepted.remote_identity)),
             (build_hello(cluster_id), Role::Administrator)
         );
     }

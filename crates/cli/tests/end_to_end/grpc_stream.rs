@@ -17,13 +17,13 @@ use crate::proxy::Proxy;
 
 const TIMEOUT_MS: Option<u64> = Some(100_000);
 
-struct CallStream {
+pub struct CallStream {
     requests: mpsc::UnboundedSender<CallRequest>,
     responses: Streaming<CallResponse>,
 }
 
 impl CallStream {
-    async fn open(http_address: &str) -> CallStream {
+    pub async fn open(http_address: &str) -> CallStream {
         let channel =
             Channel::from_shared(format!("http://{http_address}")).unwrap().connect().await.unwrap();
         let (requests, mut receiver) = mpsc::unbounded_channel();
@@ -42,7 +42,7 @@ impl CallStream {
         (response.call_id, response.result.unwrap())
     }
 
-    async fn execute_call(&mut self, request: Request) -> Response {
+    pub async fn execute_call(&mut self, request: Request) -> Response {
         self.send_call(u64::MAX, request);
         let (call_id, response) = self.receive_response().await;
         assert_eq!(call_id, u64::MAX);
@@ -50,7 +50,7 @@ impl CallStream {
     }
 }
 
-fn build_get(bucket: &str, key: &str) -> Request {
+pub fn build_get(bucket: &str, key: &str) -> Request {
     let (bucket, key) = (bucket.into(), key.into());
     Request::GetObject(GetObjectRequest { bucket, key, timeout_ms: TIMEOUT_MS, ..Default::default() })
 }
@@ -60,7 +60,7 @@ fn build_put(bucket: &str, key: &str) -> PutObjectRequest {
 }
 
 #[track_caller]
-fn expect_error(response: Response, code: &str) -> String {
+pub fn expect_error(response: Response, code: &str) -> String {
     match response {
         Response::Error(error) if error.code == code => error.message,
         response => panic!("the response is {response:?}; expected {code}"),

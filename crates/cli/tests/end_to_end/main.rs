@@ -33,6 +33,7 @@ mod proxy;
 mod recovery;
 mod restore;
 mod salvage;
+mod tenants;
 mod tls;
 mod unreadable_disks;
 mod usage;

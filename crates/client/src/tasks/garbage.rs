@@ -54,6 +54,11 @@ fn decode_garbage_id(bucket: &str, garbage_id: &str) -> Option<ShardRequest> {
     Some(ShardRequest::AcknowledgeGarbage { position, uuid: Uuid::from_bytes(*uuid) })
 }
 
+/// Returns the bucket in which an acknowledgement of `garbage_id` takes effect, or `None` if it would be refused.
+pub fn find_garbage_bucket_id(bucket: &str, garbage_id: &str) -> Option<BucketId> {
+    Some(decode_garbage_id(bucket, garbage_id)?.get_position()?.split()?.1)
+}
+
 pub(crate) fn validate_garbage_token(request: &ListGarbage) -> Result<(), Error> {
     Cursor::decode(request.continuation_token.as_deref()).map(drop)
 }

@@ -40,3 +40,4 @@ mod usage;
 mod usage_counters;
 mod verification;
 mod write_result;
+pub use self::garbage::find_garbage_bucket_id;

@@ -2,6 +2,7 @@
 
 mod bucket_updates;
 mod catalog;
+mod credentials;
 mod deferred_moves;
 mod delayed_changes;
 mod epochs;

@@ -83,7 +83,7 @@ impl MetadataService {
         host: impl StreamHost,
     ) -> (Response, impl Future<Output = ()> + Send + 'static) {
         let admission = self.admit_request(connection, &request).and_then(|()| {
-            let permit = get_budgets().body_reader.acquire_permit(&connection.caller);
+            let permit = get_budgets().body_reader.acquire_permit(&connection.usage);
             permit.map_err(|error| build_status(error).into_http())
         });
         let (frames, mut receiver) = mpsc::unbounded_channel();
@@ -112,7 +112,7 @@ impl<H: StreamHost> CallStream<H> {
     /// Answers every call that it has started before it sends the status.
     async fn serve_calls(mut self, body: Body) {
         let (connection, frames) = (self.connection.clone(), self.frames.clone());
-        let mut messages = pin!(MessageReader::new(body, connection.caller.clone()).into_stream());
+        let mut messages = pin!(MessageReader::new(body, connection.usage.clone()).into_stream());
         let (mut closing, mut cancellation) = (pin!(connection.closing.wait()), pin!(frames.closed()));
         let (mut calls, mut status) = (FuturesUnordered::new(), None);
         let run_calls = |context: &mut Context| {
@@ -161,7 +161,7 @@ impl<H: StreamHost> CallStream<H> {
             (None, Err(error)) => return Err(error.clone()),
             (call_id, _) => call_id.unwrap_or_default(),
         };
-        let (budgets, caller) = (get_budgets(), &self.connection.caller);
+        let (budgets, caller) = (get_budgets(), &self.connection.usage);
         let admission = if !self.host.admit_call() {
             Err(build_overload_error())
         } else if self.is_closing {

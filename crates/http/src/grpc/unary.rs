@@ -104,7 +104,7 @@ async fn serve_method(
 ) -> Result<Response, Error> {
     let BufferedBody { bytes, reservation: _reservation, permit } = get_budgets()
         .body_reader
-        .read_body(&connection.caller, body)
+        .read_body(&connection.usage, body)
         .await
         .map_err(|failure| failure.error)?;
     let parse_call = |frame: &[u8]| method.parse_call(get_single_message(frame)?);

@@ -45,7 +45,7 @@ pub(crate) async fn wait_for_change(
     let call = build_call(ReadChanges { max_changes: Some(0), ..read.clone() });
     let _permits = get_budgets().call_memory.reserve_memory(&call, timeout).await?;
     let SuccessBody::Changes(page) =
-        execute_call(&connection.client, connection.role, call, *timeout).await?
+        execute_call(&connection.client, &connection.caller, call, *timeout).await?
     else {
         unreachable!("read_changes returns a page of changes");
     };

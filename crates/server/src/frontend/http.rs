@@ -24,7 +24,7 @@ use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 use zonemeta_client::Client;
 use zonemeta_http::{Connection, MetadataService, ResponseFuture, StreamHost};
-use zonemeta_transport::{Stream, accept_stream};
+use zonemeta_transport::accept_stream;
 
 use super::chunked_stream::ChunkedStream;
 use super::{Frontend, RequestWeight, load};
@@ -129,15 +129,16 @@ impl Frontend {
             &self.http_connection_limit,
             socket,
             |socket| accept_stream(socket, self.get_tls()),
-            Stream::get_role,
+            |stream| stream.identity,
         );
         let Some((stream, _permit)) = admission.await else { return };
+        let caller = self.identify_caller(stream.identity, remote_address.ip()).await;
         let _exit_guard = IS_CLOSING.subscribe();
         // A request that outlives `descriptor` has no caller, so its delay does not matter.
         let connection = Arc::new(Connection::new(
             client,
             remote_address.ip(),
-            self.limit_role(stream.get_role()),
+            caller,
             move || read_queue_delay(descriptor),
             || load::admit_request(RequestWeight::Http),
         ));
@@ -153,6 +154,11 @@ impl Frontend {
                     Box::pin(std::future::ready(Ok(response)))
                 }
                 Some(_) => grpc.serve_request(&connection, request.map(Body::new)),
+                None if let Some(refusal) =
+                    zonemeta_http::find_path_refusal(&connection, request.uri().path()) =>
+                {
+                    Box::pin(std::future::ready(Ok(refusal)))
+                }
                 None => {
                     request.extensions_mut().insert(connection.clone());
                     Box::pin(router.call(request))

@@ -9,14 +9,15 @@ mod http;
 pub(crate) mod load;
 mod node;
 
-use std::net::TcpListener;
+use std::net::{IpAddr, TcpListener};
 use std::sync::Arc;
 
 use prometheus_client::metrics::counter::Counter;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use zonemeta_client::{Client, ClientConfig};
-use zonemeta_transport::{Role, TlsContext, TransportError};
+use zonemeta_http::{Caller, CredentialDirectory};
+use zonemeta_transport::{Identity, Role, TlsContext, TransportError};
 
 pub(crate) use self::backlog::RequestWeight;
 pub(crate) use self::http::{Monitored, close_http_connections, read_tcp_info, register_http_rejections};
@@ -52,10 +53,24 @@ pub(crate) struct FrontendThread {
 
 pub(crate) struct Frontend {
     pub threads: Vec<FrontendThread>,
-    settings: FrontendSettings,
+    pub settings: FrontendSettings,
     pub native_connection_limit: Arc<ConnectionLimit>,
     http_connection_limit: Arc<ConnectionLimit>,
+    credentials: Arc<CredentialDirectory>,
     log_limiter: LogLimiter,
+}
+
+/// The reads have their own client, so that overload does not look like a lost controller.
+fn follow_credentials(
+    runtime: &Handle,
+    mut config: ClientConfig,
+) -> anyhow::Result<Arc<CredentialDirectory>> {
+    let _context = runtime.enter();
+    config.core.has_retry_budget = false;
+    let (credentials, client) = (Arc::<CredentialDirectory>::default(), Client::new(config)?);
+    let follower = credentials.clone();
+    runtime.spawn(async move { follower.follow_controller(client).await });
+    Ok(credentials)
 }
 
 impl Frontend {
@@ -78,8 +93,11 @@ impl Frontend {
         };
         let max_http_count =
             zonemeta_http::compute_max_request_count(share_bytes) / REQUESTS_PER_HTTP_CONNECTION;
+        let threads: Vec<_> = (0..settings.thread_count).map(start_thread).collect::<Result<_, _>>()?;
+        let credentials = follow_credentials(&threads[0].runtime, settings.client.clone())?;
         Ok(Arc::new(Frontend {
-            threads: (0..settings.thread_count).map(start_thread).collect::<Result<_, _>>()?,
+            threads,
+            credentials,
             native_connection_limit: ConnectionLimit::new(settings.max_connection_count),
             http_connection_limit: ConnectionLimit::new(settings.max_connection_count.min(max_http_count)),
             log_limiter: LogLimiter::default(),
@@ -91,10 +109,9 @@ impl Frontend {
         self.settings.client.tls.as_ref()
     }
 
-    /// Returns the lower of `caller_role` and this process's role. The nodes enforce the latter only on the requests
-    /// that an operation gets to send.
-    pub fn limit_role(&self, caller_role: Role) -> Role {
-        self.get_tls().map_or(caller_role, |tls| caller_role.min(tls.get_identity().get_role()))
+    pub async fn identify_caller(&self, identity: Option<Identity>, address: IpAddr) -> Caller {
+        let max_role = Role::from_identity(self.get_tls().map(TlsContext::get_identity));
+        Caller::from_identity(identity, address, max_role, &self.credentials).await
     }
 
     pub fn count_connections(&self) -> usize {
@@ -134,7 +151,7 @@ impl Frontend {
         limit: &Arc<ConnectionLimit>,
         socket: AcceptedSocket,
         handshake: impl FnOnce(tokio::net::TcpStream) -> F,
-        get_role: fn(&T) -> Role,
+        get_identity: fn(&T) -> Option<Identity>,
     ) -> Option<(T, ConnectionPermit)> {
         let remote_address = socket.remote_address;
         let connection = socket.run_handshake(handshake).await.inspect_err(|error| {
@@ -142,7 +159,8 @@ impl Frontend {
             self.log_limiter.log_connection_error(remote_address, error);
         });
         let connection = connection.ok()?;
-        let permit = limit.acquire_permit((remote_address.ip(), get_role(&connection)));
+        let permit =
+            limit.acquire_permit((remote_address.ip(), Role::from_identity(get_identity(&connection))));
         Some((connection, permit.inspect_err(|reason| self.log_limiter.log_warning(reason)).ok()?))
     }
 }

@@ -8,6 +8,7 @@ use zonemeta_client::{Client, ClientConfig};
 
 use super::{Frontend, FrontendSettings, Monitored};
 use crate::host::ProcessState;
+use crate::proxy::Proxy;
 use crate::system::resources::{build_node_settings, read_memory_limit};
 
 /// Every node is a client of the controller. If it is slow, this limits their handshakes to 200 per second.
@@ -28,6 +29,9 @@ pub(crate) fn start_node_frontend(
     })?;
     frontend.threads[0].runtime.spawn(crate::monitoring::clock_error::log_clock_errors(process.clone()));
     frontend.serve_http(listener, process.clone())?;
+    process.proxy.get_or_init(|| {
+        Proxy::new(frontend.clone(), process.cluster_id.clone(), process.metrics.requests.clone())
+    });
     let _runtime = frontend.threads[0].runtime.enter();
     Ok(Client::new(build_client_config(&process))?)
 }

@@ -83,6 +83,7 @@ pub(crate) fn install_handlers(drain: impl Future<Output = ()> + Send + 'static)
 /// Lets the node transfer its leaders away.
 pub(crate) async fn drain_node(process: Arc<ProcessState>) {
     process.is_draining.store(true, Ordering::Relaxed);
+    process.proxy.get().inspect(|proxy| proxy.start_draining());
     while !process.metrics.is_drained() {
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
     }

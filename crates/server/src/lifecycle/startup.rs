@@ -66,6 +66,7 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         is_draining: false.into(),
         map: Default::default(),
         cluster_id: Default::default(),
+        proxy: Default::default(),
     });
     install_handlers(drain_node(process.clone()))?;
     health_listener.map(|listener| start_health_thread(listener, process.clone())).transpose()?;

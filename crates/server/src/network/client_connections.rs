@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use zonemeta_node::{AdmissionFilter, ConnectionId, Input};
 use zonemeta_protocol::{
-    MAX_CONGESTED_CLIENT_DELAY, MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request, RequestBody,
-    RequestHeader, Response, WritePacer, codec,
+    AuditEntry, MAX_CONGESTED_CLIENT_DELAY, MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request,
+    RequestBody, RequestHeader, Response, WritePacer, codec,
 };
 use zonemeta_transport::{FrameSocket, Poller, SocketEvent, TransportError, encode_frame};
 
@@ -41,7 +41,7 @@ const DELAYED_ACK_TIMEOUT: Duration = Duration::from_millis(36);
 pub(crate) const OVERLOADED: Rejection = Rejection::Overloaded { retry_after_ms: 50 };
 
 struct ClientState {
-    _permit: ClientPermit,
+    permit: ClientPermit,
     unanswered_count: usize,
     /// The first read since the last write.
     read_at: Option<MonotonicTime>,
@@ -103,7 +103,7 @@ impl ClientConnections {
     pub fn add_socket(&mut self, poller: &Poller, socket: FrameSocket, permit: ClientPermit) {
         let pacer = WritePacer::default();
         let state = ClientState {
-            _permit: permit,
+            permit,
             unanswered_count: 0,
             read_at: None,
             timeout_ms: 0,
@@ -260,6 +260,15 @@ impl ClientConnections {
     }
 }
 
+#[cold]
+fn audit_request(permit: &ClientPermit, body: &RequestBody, entry: AuditEntry) {
+    if let Some((identity, address)) = permit.audited_caller.as_deref()
+        && identity.get_role().authorize_request(body).is_ok()
+    {
+        zonemeta_http::write_audit_line(identity, *address, entry);
+    }
+}
+
 impl Router {
     fn route_requests(
         &mut self,
@@ -294,6 +303,11 @@ impl Router {
             }
             let request: Request = codec::decode_message(payload)?;
             state.timeout_ms = request.timeout_ms;
+            if let Some(entry) =
+                state.permit.audited_caller.as_ref().and_then(|_| request.body.build_audit_entry())
+            {
+                audit_request(&state.permit, &request.body, entry);
+            }
             has_relay |= matches!(request.body, RequestBody::Relay(..));
             match self.host.assignment.find_request_worker(&request.body) {
                 index if index == self.worker_index => self.accept_request(origin, request, payload.len()),

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use tokio::runtime::Runtime;
 use zonemeta_protocol::{NodeId, NodeInfo};
 use zonemeta_transport::{
-    DialOptions, FrameSocket, Role, TransportError, accept_frame_socket, dial_frame_socket,
+    DialOptions, FrameSocket, Identity, Role, TransportError, accept_handshake, dial_frame_socket,
 };
 
 use crate::host::Host;
@@ -30,6 +30,8 @@ pub(crate) enum NewConnection {
 pub(crate) struct ClientPermit {
     connection_count: Gauge,
     _share: Option<ConnectionPermit>,
+    /// `None` for a node, whose frontend has logged the request with its own caller.
+    pub audited_caller: Option<Box<(Identity, IpAddr)>>,
 }
 
 impl ClientPermit {
@@ -41,7 +43,7 @@ impl ClientPermit {
     ) -> Result<ClientPermit, String> {
         let share = (caller.1 != Role::Node).then(|| limit.acquire_permit(caller)).transpose()?;
         connection_count.inc();
-        Ok(ClientPermit { connection_count: connection_count.clone(), _share: share })
+        Ok(ClientPermit { connection_count: connection_count.clone(), _share: share, audited_caller: None })
     }
 }
 
@@ -84,13 +86,21 @@ struct Acceptor {
 
 impl Acceptor {
     async fn accept_connection(&self, socket: AcceptedSocket) -> Result<(), TransportError> {
-        let (host, address) = (&self.host, socket.remote_address.ip());
-        let socket = socket
+        let (host, remote_address) = (&self.host, socket.remote_address);
+        let handshake = socket
             .run_handshake(|socket| async {
-                accept_frame_socket(socket, &host.build_hello(), host.process.tls.as_ref()).await
+                accept_handshake(socket, &host.build_hello(), host.process.tls.as_ref()).await
             })
             .await
             .inspect_err(|_| _ = host.get_metrics().failed_handshakes.inc())?;
+        // Requests to shards name no bucket, so only the frontend can enforce the limits of a named credential.
+        if let Some(Identity::Named(_)) = handshake.get_identity() {
+            let proxy = host.process.proxy.get().filter(|_| host.process.map.get().is_some());
+            let permit = self.acquire_permit((remote_address.ip(), Role::Named))?;
+            proxy.ok_or(TransportError::Closed)?.clone().adopt_connection(handshake, remote_address, permit);
+            return Ok(());
+        }
+        let (identity, socket) = (handshake.get_identity(), handshake.into_frame_socket()?);
         let origin = socket.remote_hello.node_id;
         let connection = match origin {
             // Worker 0 answers a joining node.
@@ -99,7 +109,7 @@ impl Acceptor {
                 return Ok(());
             }
             Some(peer_id) => self.admit_peer(peer_id, socket)?,
-            None => self.admit_client(socket, address)?,
+            None => self.admit_client(socket, identity, remote_address.ip())?,
         };
         let mut counts = self.connection_counts.lock().unwrap();
         let count = counts.entry(origin).and_modify(|count| *count += 1).or_default();
@@ -116,19 +126,25 @@ impl Acceptor {
         Ok(NewConnection::AcceptedPeer(peer_id, socket))
     }
 
+    fn acquire_permit(&self, caller: Caller) -> Result<ClientPermit, TransportError> {
+        let process = &self.host.process;
+        ClientPermit::acquire_permit(&process.metrics.client_connections, &self.client_limit, caller)
+            .inspect_err(|reason| process.log_limiter.log_warning(reason))
+            .map_err(|_| TransportError::Closed)
+    }
+
     fn admit_client(
         &self,
         mut socket: FrameSocket,
+        identity: Option<Identity>,
         address: IpAddr,
     ) -> Result<NewConnection, TransportError> {
-        let process = &self.host.process;
-        let caller = (address, socket.remote_role);
-        let permit =
-            ClientPermit::acquire_permit(&process.metrics.client_connections, &self.client_limit, caller)
-                .inspect_err(|reason| process.log_limiter.log_warning(reason))
-                .map_err(|_| TransportError::Closed)?;
+        let mut permit = self.acquire_permit((address, socket.remote_role))?;
+        permit.audited_caller = identity
+            .filter(|_| socket.remote_role != Role::Node)
+            .map(|identity| Box::new((identity, address)));
         // Without TLS a node's own client, which reports to the controller, looks like any other local process.
-        if process.tls.is_none() {
+        if self.host.process.tls.is_none() {
             socket.remote_role = Role::Node;
         }
         Ok(NewConnection::Client(socket, permit))

@@ -3,7 +3,7 @@
 mod identification;
 mod native;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -41,7 +41,8 @@ pub struct ProxyConfig {
     pub thread_count: usize,
 }
 
-struct Proxy {
+/// A node has one too, for callers with named credentials.
+pub(crate) struct Proxy {
     frontend: Arc<Frontend>,
     /// Shared with every client of the process.
     cluster_id: Arc<OnceLock<ClusterId>>,
@@ -52,8 +53,8 @@ struct Proxy {
     has_served_request: AtomicBool,
     is_draining: AtomicBool,
     native_requests: Counter,
-    http_requests: Counter,
-    failed_handshakes: Counter,
+    /// Selects the thread of the next connection from a node's listener.
+    adopted_count: AtomicUsize,
 }
 
 /// Runs a proxy in this process, and returns only if `config` is unusable. Call it outside any tokio runtime.
@@ -82,10 +83,10 @@ pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
 
     client.cluster_id = client.resolve_cluster_id();
     let cluster_id = client.cluster_id.get_or_insert_default().clone();
-    let proxy = Arc::new(Proxy::start_threads(client.clone(), cluster_id, thread_count)?);
+    let proxy = Proxy::start_threads(client.clone(), cluster_id, thread_count)?;
     let draining_proxy = proxy.clone();
     install_handlers(async move {
-        draining_proxy.is_draining.store(true, Ordering::Relaxed);
+        draining_proxy.start_draining();
         tokio::time::sleep(DRAIN_TIME).await;
     })?;
     // The pings have their own thread and client, so that overload does not look like a lost cluster.
@@ -113,30 +114,39 @@ impl Proxy {
         client: ClientConfig,
         cluster_id: Arc<OnceLock<ClusterId>>,
         thread_count: usize,
-    ) -> anyhow::Result<Proxy> {
-        let [native_requests, http_requests, failed_handshakes]: [Counter; 3] = Default::default();
-        let memory_limit_bytes = read_memory_limit(None);
+    ) -> anyhow::Result<Arc<Proxy>> {
         let frontend = Frontend::start_threads(FrontendSettings {
             client,
             thread_count,
             max_connection_count: raise_descriptor_limit(),
-            memory_limit_bytes,
-            http_requests: http_requests.clone(),
-            failed_handshakes: failed_handshakes.clone(),
+            memory_limit_bytes: read_memory_limit(None),
+            http_requests: Counter::default(),
+            failed_handshakes: Counter::default(),
         })?;
-        let (is_cluster_reachable, is_draining) = (true.into(), false.into());
-        Ok(Proxy {
+        Ok(Proxy::new(frontend, cluster_id, Counter::default()))
+    }
+
+    pub fn new(
+        frontend: Arc<Frontend>,
+        cluster_id: Arc<OnceLock<ClusterId>>,
+        native_requests: Counter,
+    ) -> Arc<Proxy> {
+        Arc::new(Proxy {
+            response_budget: QueueBudget::new(frontend.settings.memory_limit_bytes / RESPONSE_MEMORY_DIVISOR),
             frontend,
             cluster_id,
-            response_budget: QueueBudget::new(memory_limit_bytes / RESPONSE_MEMORY_DIVISOR),
             log_limiter: LogLimiter::default(),
-            is_cluster_reachable,
+            is_cluster_reachable: true.into(),
             has_served_request: false.into(),
-            is_draining,
+            is_draining: false.into(),
             native_requests,
-            http_requests,
-            failed_handshakes,
+            adopted_count: 0.into(),
         })
+    }
+
+    /// Sends native callers to their next endpoint.
+    pub fn start_draining(&self) {
+        self.is_draining.store(true, Ordering::Relaxed);
     }
 
     async fn check_cluster(&self, config: &ClientConfig, ping_client: &Client) -> anyhow::Result<()> {
@@ -188,7 +198,11 @@ impl Monitored for Proxy {
     fn encode_metrics(&self) -> String {
         let mut registry = Registry::with_prefix("zonemeta");
         registry.register("requests", "Native requests received", self.native_requests.clone());
-        registry.register("http_requests", "HTTP requests received", self.http_requests.clone());
+        registry.register(
+            "http_requests",
+            "HTTP requests received",
+            self.frontend.settings.http_requests.clone(),
+        );
         register_http_rejections(&mut registry);
         registry.register(
             "shed_requests",
@@ -198,7 +212,7 @@ impl Monitored for Proxy {
         registry.register(
             "failed_handshakes",
             "Connections that failed TLS or Hello",
-            self.failed_handshakes.clone(),
+            self.frontend.settings.failed_handshakes.clone(),
         );
         let mut register_gauge =
             |name, help, value: i64| registry.register(name, help, ConstGauge::new(value));

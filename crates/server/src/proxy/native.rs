@@ -1,37 +1,46 @@
 //! Serves the native protocol: a caller sends whole operations, and needs neither the map nor the catalog.
 
 use std::convert::Infallible;
-use std::os::fd::AsRawFd;
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use tokio::sync::Semaphore;
 use zonemeta_client::{Client, ForwardedRequest, Forwarder, Options, PROXY_REFUSAL, ReplySink};
-use zonemeta_http::MAX_TIMEOUT_MS;
+use zonemeta_http::{Caller, Execution, MAX_TIMEOUT_MS};
 use zonemeta_protocol::codec::Positional;
 use zonemeta_protocol::{
-    EncodedOperation, Hello, Output, ProxyRouting, Rejection, Reply, Request, RequestBody, Response,
+    EncodedOperation, Error, ErrorCode, Hello, Output, ProxyRouting, Rejection, Reply, Request, RequestBody,
+    Response,
 };
-use zonemeta_transport::{FrameReader, FrameSender, Role, SendError, TransportError, accept};
+use zonemeta_transport::{
+    Connection, FrameReader, FrameSender, Handshake, SendError, TransportError, accept,
+};
 
 use super::Proxy;
 use crate::frontend::{Monitored, RequestWeight, load, read_tcp_info};
 use crate::network::client_connections::OVERLOADED;
+use crate::network::handshakes::ClientPermit;
 use crate::network::listener::AcceptedSocket;
 
 /// Beyond it, the connection's requests stay unread, and the results of its reads are refused.
 const MAX_UNSENT_BYTES: usize = 4 << 20;
 /// An operation ends this long before its caller's timeout, so that the caller receives its error.
 const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(50);
+/// Per connection. The client's memory limit does not cover these operations while their buckets are checked.
+const MAX_LIMITED_OPERATION_COUNT: usize = 256;
 
 struct CallerConnection {
     proxy: Arc<Proxy>,
     client: Client,
-    role: Role,
+    caller: Arc<Caller>,
     /// Each unanswered request holds a clone.
     responses: Arc<ResponseQueue>,
     /// Whether an operator command has been sent on to the caller's next proxy since this one was last ready.
     has_refused_command: AtomicBool,
+    limited_permits: Arc<Semaphore>,
 }
 
 struct ResponseQueue {
@@ -41,6 +50,18 @@ struct ResponseQueue {
 }
 
 impl ResponseQueue {
+    #[inline]
+    fn send_result(&self, id: u64, is_read: bool, service_time: Duration, reply: Reply) {
+        let mut response = build_response(id, Ok(reply));
+        response.service_time_ms = service_time.as_millis().try_into().unwrap_or(u16::MAX);
+        if self.send_response(&response).is_err() {
+            if is_read {
+                response.result = Err(OVERLOADED);
+            }
+            self.force_response(&response);
+        }
+    }
+
     fn send_response(&self, response: &Response) -> Result<usize, SendError> {
         match self.reads_tagged_messages {
             true => self.sender.send_message(response),
@@ -67,20 +88,51 @@ impl Proxy {
             &frontend.native_connection_limit,
             socket,
             |socket| accept(socket, &hello, frontend.get_tls()),
-            |stream| stream.remote_role,
+            |stream| stream.remote_identity,
         );
         let Some((stream, _permit)) = admission.await else { return };
+        self.serve_stream(stream, descriptor, remote_address, client).await;
+    }
+
+    /// Serves a connection that a node's listener has accepted, and drops `permit` at its end.
+    pub fn adopt_connection(
+        self: Arc<Self>,
+        mut handshake: Handshake,
+        remote_address: SocketAddr,
+        permit: ClientPermit,
+    ) {
+        let threads = &self.frontend.threads;
+        let thread = &threads[self.adopted_count.fetch_add(1, Ordering::Relaxed) % threads.len()];
+        let (proxy, client) = (self.clone(), thread.client.clone());
+        thread.runtime.spawn(async move {
+            if let Ok(descriptor) = handshake.register_socket() {
+                proxy.serve_stream(handshake.into_connection(), descriptor, remote_address, client).await;
+            }
+            drop(permit);
+        });
+    }
+
+    async fn serve_stream(
+        self: Arc<Self>,
+        stream: Connection,
+        descriptor: RawFd,
+        remote_address: SocketAddr,
+        client: Client,
+    ) {
+        let caller =
+            Arc::new(self.frontend.identify_caller(stream.remote_identity, remote_address.ip()).await);
         let (responses, writer) = self.response_budget.create_queue(MAX_UNSENT_BYTES);
         let connection = CallerConnection {
             proxy: self.clone(),
             client,
-            role: frontend.limit_role(stream.remote_role),
+            caller,
             responses: Arc::new(ResponseQueue {
                 sender: responses,
                 proxy: self,
                 reads_tagged_messages: stream.remote_hello.reads_tagged_messages(),
             }),
             has_refused_command: false.into(),
+            limited_permits: Semaphore::new(MAX_LIMITED_OPERATION_COUNT).into(),
         };
         let write = writer.write_paced_frames(
             stream.write_half,
@@ -164,13 +216,30 @@ impl CallerConnection {
     ) -> Result<(), Rejection> {
         let operation =
             encoded.decode_operation().map_err(|error| Rejection::InvalidArgument(error.to_string()))?;
-        self.role
-            .authorize_operation(&operation)
-            .map_err(|error| Rejection::PermissionDenied(error.message))?;
+        let execution = self.caller.authorize_operation(&operation).map_err(convert_refusal)?;
         let timeout = Duration::from_millis(MAX_TIMEOUT_MS.min(timeout_ms.into()));
         let options = Options::with_timeout(timeout - MAX_RESPONSE_MARGIN.min(timeout / 20));
-        forwarder.start_operation(operation, options, id, self.responses.clone());
+        if execution == Execution::Direct {
+            forwarder.start_operation(operation, options, id, self.responses.clone());
+            return Ok(());
+        }
+        let permit = self.limited_permits.clone().try_acquire_owned().map_err(|_| OVERLOADED)?;
+        let (caller, client, responses) = (self.caller.clone(), self.client.clone(), self.responses.clone());
+        tokio::spawn(async move {
+            let (is_read, started_at) = (operation.is_read(), Instant::now());
+            let result = caller.execute_limited_operation(&client, operation, options).await;
+            responses.send_result(id, is_read, started_at.elapsed(), Reply::Executed(Box::new(result)));
+            drop(permit);
+        });
         Ok(())
+    }
+}
+
+fn convert_refusal(error: Error) -> Rejection {
+    match error.code {
+        ErrorCode::RetryLater => PROXY_REFUSAL,
+        ErrorCode::InvalidArgument => Rejection::InvalidArgument(error.message),
+        _ => Rejection::PermissionDenied(error.message),
     }
 }
 
@@ -184,14 +253,7 @@ impl ReplySink for ResponseQueue {
         if !self.proxy.has_served_request.load(Ordering::Relaxed) && is_from_shard(&reply) {
             self.proxy.has_served_request.store(true, Ordering::Relaxed);
         }
-        let mut response = build_response(request.id, Ok(reply));
-        response.service_time_ms = service_time.as_millis().try_into().unwrap_or(u16::MAX);
-        if self.send_response(&response).is_err() {
-            if request.is_read {
-                response.result = Err(OVERLOADED);
-            }
-            self.force_response(&response);
-        }
+        self.send_result(request.id, request.is_read, service_time, reply);
     }
 }
 

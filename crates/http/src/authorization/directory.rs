@@ -1,0 +1,233 @@
+//! A process's copy of the named credentials. It is empty at the start, and nothing is read until a caller has a name.
+
+use std::collections::HashMap;
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use tokio::sync::{Notify, watch};
+use zonemeta_client::{Client, Options};
+use zonemeta_protocol::{
+    BucketId, ControlRequest, ControlResponse, Credential, CredentialChanges, CredentialRequest,
+    CredentialResponse, Error, ErrorCode, Grant, MonotonicTime, Output, Reply,
+};
+use zonemeta_transport::read_monotonic_clock;
+
+const SYNC_INTERVAL: Duration = Duration::from_secs(2);
+/// Limits the reads that connections with unknown names cause.
+const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(100);
+const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Default)]
+struct Snapshot {
+    era: u64,
+    version: u64,
+    /// By name. `None` for a revoked credential.
+    grants: Arc<HashMap<String, Option<Arc<Grant>>>>,
+    /// `grants` has every change that was committed before this time.
+    synced_at: Option<MonotonicTime>,
+}
+
+impl Snapshot {
+    /// `requested_at` precedes the request for `changes`. Returns whether the copy is complete.
+    fn apply_changes(&mut self, changes: CredentialChanges, requested_at: MonotonicTime) -> bool {
+        if changes.era != self.era && self.version > 0 {
+            *self = Snapshot::default();
+            return false;
+        }
+        self.era = changes.era;
+        for Credential { name, version, grant } in changes.credentials {
+            Arc::make_mut(&mut self.grants).insert(name, grant.map(Arc::new));
+            self.version = version;
+        }
+        if changes.is_last_page {
+            self.synced_at = Some(requested_at);
+        }
+        changes.is_last_page
+    }
+
+    fn find_grant(&self, name: &str, now: MonotonicTime) -> Result<&Arc<Grant>, Error> {
+        let is_recent =
+            |timeout_s| self.synced_at.is_some_and(|time| now - time < Duration::from_secs(timeout_s));
+        let deny =
+            |reason| Err(Error::new(ErrorCode::PermissionDenied, format!("credential {name:?} {reason}")));
+        match self.grants.get(name) {
+            Some(Some(grant)) if is_recent(grant.revocation_timeout_s) => Ok(grant),
+            Some(None) => deny("is revoked"),
+            None if is_recent(2 * SYNC_INTERVAL.as_secs()) => deny("is not registered in this cluster"),
+            _ => Err(Error::new(
+                ErrorCode::RetryLater,
+                format!("this server cannot ask the controller whether credential {name:?} is revoked"),
+            )),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct CredentialDirectory {
+    snapshot: ArcSwap<Snapshot>,
+    sync_request: Notify,
+    /// The start of the latest read that has ended, with or without success.
+    attempted_at: watch::Sender<MonotonicTime>,
+    /// An ID never changes its name.
+    bucket_names: RwLock<HashMap<BucketId, String>>,
+}
+
+impl CredentialDirectory {
+    /// Never returns. No caller may be able to exhaust the limits of `client`.
+    pub async fn follow_controller(&self, client: Client) {
+        self.sync_request.notified().await;
+        let mut has_failed = false;
+        loop {
+            let started_at = read_monotonic_clock();
+            match (self.sync_snapshot(&client).await, has_failed) {
+                (Err(error), false) => {
+                    has_failed = true;
+                    tracing::warn!(
+                        error = error.message,
+                        "cannot read the named credentials from the controller"
+                    );
+                }
+                (Ok(()), true) => {
+                    has_failed = false;
+                    tracing::info!("the named credentials are current again");
+                }
+                _ => {}
+            }
+            self.attempted_at.send_replace(started_at);
+            tokio::time::sleep(MIN_SYNC_INTERVAL).await;
+            let interval = if has_failed { SYNC_INTERVAL / 4 } else { SYNC_INTERVAL };
+            _ = tokio::time::timeout(interval, self.sync_request.notified()).await;
+        }
+    }
+
+    async fn sync_snapshot(&self, client: &Client) -> Result<(), Error> {
+        loop {
+            let mut snapshot = Snapshot::clone(&self.snapshot.load());
+            let request = CredentialRequest::ListChanges { after_version: snapshot.version };
+            let requested_at = read_monotonic_clock();
+            let response =
+                call_controller(client, request.into(), Options::with_timeout(SYNC_TIMEOUT)).await?;
+            let ControlResponse::Credential(CredentialResponse::Changes(changes)) = response else {
+                return Err(build_reply_error());
+            };
+            let is_complete = snapshot.apply_changes(changes, requested_at);
+            self.snapshot.store(Arc::new(snapshot));
+            if is_complete {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Waits for a new read unless the copy can decide on `name`, so that a credential works as soon as it is issued.
+    pub(super) async fn prepare_credential(&self, name: &str) {
+        let now = read_monotonic_clock();
+        let is_revoked = matches!(self.snapshot.load().grants.get(name), Some(None));
+        if !is_revoked && self.find_grant(name).is_err() {
+            let mut attempted_at = self.attempted_at.subscribe();
+            self.sync_request.notify_one();
+            _ = tokio::time::timeout(SYNC_TIMEOUT, attempted_at.wait_for(|&time| time >= now)).await;
+        }
+    }
+
+    pub(super) fn find_grant(&self, name: &str) -> Result<Arc<Grant>, Error> {
+        self.snapshot.load().find_grant(name, read_monotonic_clock()).cloned()
+    }
+
+    /// Returns those of `bucket_ids` that belong to another name than `name`, or to a bucket that is purged.
+    pub(super) async fn find_foreign_ids(
+        &self,
+        client: &Client,
+        name: &str,
+        mut bucket_ids: Vec<BucketId>,
+        options: Options,
+    ) -> Result<Vec<BucketId>, Error> {
+        let remove_own_ids = |bucket_ids: &mut Vec<BucketId>| {
+            let names = self.bucket_names.read().unwrap();
+            bucket_ids.retain(|bucket_id| names.get(bucket_id).is_none_or(|known| known != name));
+        };
+        remove_own_ids(&mut bucket_ids);
+        if !bucket_ids.is_empty() {
+            let request = ControlRequest::GetBucket { name: name.to_owned() };
+            let ControlResponse::Entry(entry) = call_controller(client, request, options).await? else {
+                return Err(build_reply_error());
+            };
+            let buckets = entry.deleted.iter().chain(&entry.current);
+            self.bucket_names
+                .write()
+                .unwrap()
+                .extend(buckets.map(|bucket| (bucket.layout.bucket_id, name.to_owned())));
+            remove_own_ids(&mut bucket_ids);
+        }
+        Ok(bucket_ids)
+    }
+}
+
+async fn call_controller(
+    client: &Client,
+    request: ControlRequest,
+    options: Options,
+) -> Result<ControlResponse, Error> {
+    if let Output::Reply(reply) = client.execute(request.into(), options).await?
+        && let Reply::Control(response) = *reply
+    {
+        return Ok(*response);
+    }
+    Err(build_reply_error())
+}
+
+fn build_reply_error() -> Error {
+    Error::new(ErrorCode::RetryLater, "the controller sent a reply of an unexpected type")
+}
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_protocol::CredentialRole;
+
+    use super::*;
+
+    fn build_changes(era: u64, version: u64, name: &str, is_revoked: bool) -> CredentialChanges {
+        let (role, buckets) = (CredentialRole::ReadOnly, vec!["photos".to_owned()]);
+        let grant = (!is_revoked).then_some(Grant {
+            role,
+            has_all_buckets: false,
+            buckets,
+            revocation_timeout_s: 10,
+        });
+        CredentialChanges {
+            era,
+            credentials: vec![Credential { name: name.into(), version, grant }],
+            is_last_page: true,
+        }
+    }
+
+    fn find_error(snapshot: &Snapshot, name: &str, time_ms: u64) -> Option<ErrorCode> {
+        snapshot.find_grant(name, MonotonicTime(time_ms * 1_000_000)).err().map(|error| error.code)
+    }
+
+    #[test]
+    fn serve_a_credential_only_within_its_timeout_after_a_complete_read() {
+        let mut snapshot = Snapshot::default();
+        assert_eq!(find_error(&snapshot, "web", 0), Some(ErrorCode::RetryLater));
+        let first_page = CredentialChanges { is_last_page: false, ..build_changes(0, 1, "web", false) };
+        assert!(!snapshot.apply_changes(first_page, MonotonicTime(0)));
+        assert_eq!(find_error(&snapshot, "web", 0), Some(ErrorCode::RetryLater));
+        assert!(snapshot.apply_changes(build_changes(0, 2, "old", true), MonotonicTime(0)));
+        assert_eq!(find_error(&snapshot, "web", 9_999), None);
+        assert_eq!(find_error(&snapshot, "web", 10_000), Some(ErrorCode::RetryLater));
+        assert_eq!(find_error(&snapshot, "unknown", 0), Some(ErrorCode::PermissionDenied));
+        assert_eq!(find_error(&snapshot, "unknown", 10_000), Some(ErrorCode::RetryLater));
+        assert_eq!(find_error(&snapshot, "old", 10_000), Some(ErrorCode::PermissionDenied));
+    }
+
+    #[test]
+    fn discard_the_copy_after_a_recovery_of_the_controller() {
+        let mut snapshot = Snapshot::default();
+        assert!(snapshot.apply_changes(build_changes(0, 7, "lost", false), MonotonicTime(0)));
+        assert!(!snapshot.apply_changes(build_changes(1, 9, "web", false), MonotonicTime(0)));
+        assert_eq!((snapshot.version, find_error(&snapshot, "lost", 0)), (0, Some(ErrorCode::RetryLater)));
+        assert!(snapshot.apply_changes(build_changes(1, 9, "web", false), MonotonicTime(0)));
+        assert_eq!(find_error(&snapshot, "lost", 0), Some(ErrorCode::PermissionDenied));
+        assert_eq!(find_error(&snapshot, "web", 0), None);
+    }
+}

@@ -1,0 +1,155 @@
+//! Decides what the caller of a frontend may do, on every interface.
+//!
+//! A caller with a named credential sends only whole operations, also to a node, so its limits are enforced here alone.
+
+mod directory;
+mod limited_operation;
+
+use std::fmt;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use zonemeta_protocol::{AuditEntry, Error, ErrorCode, Grant, Operation, Scope};
+use zonemeta_transport::{CredentialName, Identity, Role};
+
+pub use self::directory::CredentialDirectory;
+use crate::failure::truncate_text;
+
+/// Has room for a credential with all its buckets.
+const MAX_AUDIT_ARGUMENT_BYTES: usize = 8 << 10;
+
+/// Displays as the name in its certificate.
+#[derive(Clone)]
+pub struct Caller {
+    /// `None` without TLS.
+    identity: Option<Identity>,
+    /// `None` if the caller is this process.
+    address: Option<IpAddr>,
+    /// For a named credential, the highest role that the server passes on.
+    role: Role,
+    credential: Option<(CredentialName, Arc<CredentialDirectory>)>,
+}
+
+/// How an authorized operation must be executed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Execution {
+    Direct,
+    /// With [`Caller::execute_limited_operation`].
+    Limited,
+}
+
+impl Caller {
+    /// For a process whose own certificate the servers check.
+    pub const LOCAL: Caller =
+        Caller { identity: None, address: None, role: Role::Administrator, credential: None };
+
+    /// `max_role` is that of this process. The nodes enforce it only on the requests that an operation gets to send.
+    pub async fn from_identity(
+        identity: Option<Identity>,
+        address: IpAddr,
+        max_role: Role,
+        directory: &Arc<CredentialDirectory>,
+    ) -> Caller {
+        let Some(Identity::Named(name)) = identity else {
+            let role = Role::from_identity(identity).min(max_role);
+            return Caller { identity, address: Some(address), role, credential: None };
+        };
+        directory.prepare_credential(&name).await;
+        Caller {
+            identity,
+            address: Some(address),
+            role: max_role,
+            credential: Some((name, directory.clone())),
+        }
+    }
+
+    /// The callers of one address and this role share their limits.
+    pub(crate) fn get_certificate_role(&self) -> Role {
+        Role::from_identity(self.identity)
+    }
+
+    /// Returns `None` for a certificate that states a role. Fails with `retry_later` if this process cannot rule out a
+    /// revocation.
+    #[inline]
+    pub fn find_grant(&self) -> Result<Option<Arc<Grant>>, Error> {
+        self.credential.as_ref().map(|(name, directory)| directory.find_grant(name)).transpose()
+    }
+
+    /// Also writes the audit log.
+    #[inline]
+    pub fn authorize_operation(&self, operation: &Operation) -> Result<Execution, Error> {
+        let execution = match self.find_grant()? {
+            None => self.role.authorize_operation(operation).map(|()| Execution::Direct)?,
+            Some(grant) => self.authorize_scope(&grant, operation)?,
+        };
+        if let Some(address) = self.address
+            && let Some(entry) = operation.build_audit_entry()
+        {
+            write_audit_line(self, address, entry);
+        }
+        Ok(execution)
+    }
+
+    fn authorize_scope(&self, grant: &Grant, operation: &Operation) -> Result<Execution, Error> {
+        Role::from(grant.role).min(self.role).authorize_operation(operation)?;
+        if grant.has_all_buckets {
+            // It can wait for a minute, during which the credential may be revoked.
+            let is_waiting = matches!(operation, Operation::ReadChanges(_));
+            return Ok(if is_waiting { Execution::Limited } else { Execution::Direct });
+        }
+        let scope = operation.find_scope()?;
+        let (bucket, execution) = match &scope {
+            Scope::Bucket(name) => (*name, Execution::Direct),
+            Scope::PartitionName(name) => (name.as_str(), Execution::Direct),
+            Scope::Partition(bucket) => (bucket.name.as_str(), Execution::Limited),
+            Scope::GarbageIds(name) => (*name, Execution::Limited),
+            Scope::BucketList => return Ok(Execution::Limited),
+            Scope::Cluster => {
+                return Err(self.build_cluster_denial(&format!("this {}", operation.get_name())));
+            }
+        };
+        self.authorize_bucket(grant, bucket).map(|()| execution)
+    }
+
+    fn authorize_bucket(&self, grant: &Grant, bucket: &str) -> Result<(), Error> {
+        if grant.contains_bucket(bucket) {
+            return Ok(());
+        }
+        let message = format!("bucket is {:?}; expected one of the buckets of {self}", truncate_text(bucket));
+        Err(Error::new(ErrorCode::PermissionDenied, message))
+    }
+
+    /// For an HTTP path that describes the whole cluster, such as that of the metrics.
+    pub fn authorize_cluster_path(&self, path: &str) -> Result<(), Error> {
+        match self.find_grant()? {
+            Some(grant) if !grant.has_all_buckets => {
+                Err(self.build_cluster_denial(&format!("path {:?}", truncate_text(path))))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn build_cluster_denial(&self, subject: &str) -> Error {
+        let message = format!("{self} is limited to buckets; {subject} requires access to all buckets");
+        Error::new(ErrorCode::PermissionDenied, message)
+    }
+}
+
+impl fmt::Display for Caller {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.identity {
+            Some(identity) => identity.fmt(formatter),
+            None => formatter.write_str("anonymous"),
+        }
+    }
+}
+
+/// Call after the request is authorized, and before it is executed.
+#[cold]
+pub fn write_audit_line(caller: &dyn fmt::Display, address: IpAddr, entry: AuditEntry) {
+    let AuditEntry { action, mut arguments } = entry;
+    arguments.truncate(arguments.floor_char_boundary(MAX_AUDIT_ARGUMENT_BYTES));
+    let address = address.to_canonical();
+    tracing::info!(target: "audit", %caller, %address, %action, %arguments, "administrative request");
+}
