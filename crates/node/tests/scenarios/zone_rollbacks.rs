@@ -1,10 +1,12 @@
 //! Rollbacks of several disks at once. In each, the reachable nodes lack the value 2, which was acknowledged.
 
-use zonemeta_protocol::{MIN_WIRE_VERSION, NodeId, WIRE_VERSION};
+use zonemeta_protocol::{MIN_WIRE_VERSION, NodeId, ShardChange, WIRE_VERSION};
 
 use crate::harness::*;
 use crate::moves::move_to_new_node;
-use crate::standbys::{list_standbys, wait_for_standbys};
+use crate::standbys::{
+    Outage, assert_recovery_without_standbys, list_standbys, start_with_standbys, wait_for_standbys,
+};
 use crate::waits::{list_awaited_nodes, start_six_nodes};
 
 #[track_caller]
@@ -199,4 +201,19 @@ fn keep_write_when_replaced_voter_passes_on_delegated_state() {
     cluster.run_for(4 * SECOND);
     cluster.network.remove_rule(zone_partition);
     assert_wait_for_partner(&mut cluster, successor);
+}
+
+/// The follower and the standby of its zone both need the wiped standby's answer, directly or through each other.
+#[test]
+fn serve_when_wiped_standby_has_a_later_descriptor_than_the_restarted_voter() {
+    let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(|_| ());
+    cluster[follower].power_off();
+    cluster.put_value(SHARD, "key", 2);
+    cluster.reconfigure_shard(SHARD, ShardChange::SetPreference(vec![leader, absent, follower]));
+    cluster.publish_descriptor(SHARD);
+    cluster.run_for(SECOND);
+    cluster[standbys[1]].power_off();
+    [leader, standbys[0]].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    assert_recovery_without_standbys(&mut cluster);
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(2));
 }

@@ -193,10 +193,14 @@ impl ReplicaContext {
         }
     }
 
-    /// A replica that has left knows nothing of the later voters, so its answer would hide them.
+    /// A replica that has left knows nothing of the later voters, so its answer would hide them. A standby is removed
+    /// only after a majority of the voters knows of its retirement, and no descriptor names it.
     fn may_have_left_shard(&self, (shard_id, replica_id): ReplicaKey, query: Query) -> bool {
+        if replica_id.is_standby() {
+            return false;
+        }
         if query.disk_id.is_none_or(|disk_id| disk_id == self.disk_id) {
-            return !replica_id.is_standby() && self.tombstones.is_removed(shard_id, replica_id);
+            return self.tombstones.is_removed(shard_id, replica_id);
         }
         self.find_mapped_shard(shard_id)
             .is_some_and(|shard| shard.generation > query.generation && !shard.nodes.contains(&self.node_id))
