@@ -50,7 +50,7 @@ fn fetch_all_pages(client: &HttpClient, operation: &str, request: &Value) -> Val
 }
 
 /// Like equality, except that a later release may add fields to a response.
-fn contains_fields(actual: &Value, expected: &Value) -> bool {
+pub fn contains_fields(actual: &Value, expected: &Value) -> bool {
     match (actual, expected) {
         (Value::Object(actual_fields), Value::Object(fields)) => fields.iter().all(|(name, value)| {
             let is_exact = name == "metadata";

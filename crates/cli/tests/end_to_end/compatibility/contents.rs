@@ -6,6 +6,10 @@ use zonemeta_transport::read_clocks;
 
 use super::calls::Call;
 use crate::http::{HttpClient, get_array, get_string, merge_fields};
+use crate::process::wait_until;
+
+/// The maximum.
+pub const CHANGE_RETENTION_S: i64 = 366 * 86_400;
 
 pub struct Contents {
     client: HttpClient,
@@ -71,6 +75,54 @@ impl Contents {
         self.write_key("put_object", &recreated, "key", build_content(2));
         self.write_directory_bucket(&format!("{prefix}-directories"));
         self.restore_collected_version(&format!("{prefix}-restored"));
+        self.write_configured_bucket(&format!("{prefix}-configured"));
+    }
+
+    /// Creates a bucket with a change feed, a quota, lifecycle rules and a garbage hold, and turns on its versioning.
+    fn write_configured_bucket(&mut self, bucket: &str) {
+        let rules = json!([
+            { "id": "temporary", "prefix": "tmp/", "expire_after_s": 1 },
+            { "noncurrent_after_s": 1, "abort_uploads_after_s": 1, "is_paused": true },
+        ]);
+        let settings = json!({
+            "stripe_count": 2, "change_retention_s": CHANGE_RETENTION_S, "lifecycle_rules": rules,
+            "quota": { "max_objects": 1000, "max_bytes": 1_u64 << 50 },
+        });
+        self.create_bucket(bucket, settings);
+        for key in ["tmp/expired", "overwritten", "overwritten"] {
+            self.write_key("put_object", bucket, key, build_content(1));
+        }
+        wait_until(|| {
+            let response = self.client.get_object(bucket, "tmp/expired");
+            (response.status == 404).then_some(()).ok_or(format!("the record remains: {}", response.body))
+        });
+        let hold = json!({ "name": bucket, "duration_s": 35 * 86_400, "buckets": [bucket] });
+        self.call_operation("create_garbage_hold", hold);
+        self.write_key("put_object", bucket, "overwritten", build_content(2));
+        self.call_operation("update_bucket", json!({ "bucket": bucket, "versioning": true }));
+        self.write_edits(bucket, "edited");
+    }
+
+    /// Causes each type of change in a versioned bucket.
+    pub fn write_edits(&mut self, bucket: &str, key: &str) {
+        let update = json!({ "set": { "title": "猫" }, "remove": ["absent"] });
+        assert_eq!(self.record_write("update_metadata", bucket, key, update.clone())["error"], "no_such_key");
+        let revision = self.write_key("put_object", bucket, key, build_content(1))["version"].clone();
+        let relocation = json!({ "if_revision": revision, "locations": build_content(2)["locations"] });
+        let revision = self.write_key("relocate_object", bucket, key, relocation)["revision"].clone();
+        self.write_key(
+            "update_metadata",
+            bucket,
+            key,
+            merge_fields(update, json!({ "if_revision": revision })),
+        );
+        assert_eq!(
+            self.record_write("put_object", bucket, key, build_content(1))["error"],
+            "precondition_failed"
+        );
+        let marker = self.write_key("delete_object", bucket, key, json!({}))["version"].clone();
+        let deletion = json!({ "version": marker, "if_latest_version": marker });
+        assert_eq!(self.write_key("delete_object", bucket, key, deletion)["is_marker_deleted"], true);
     }
 
     /// Creates a bucket that is striped by directory, and has a fence in its catalog entry.
@@ -206,6 +258,8 @@ impl Contents {
             if add_read("list_objects", json!({ "bucket": bucket }))["error"] == "no_such_bucket" {
                 continue;
             }
+            add_read("get_bucket", json!({ "bucket": bucket }));
+            add_read("get_usage", json!({ "bucket": bucket }));
             let listing = add_read("list_versions", json!({ "bucket": bucket, "include_content": true }));
             for entry in get_array(&listing["versions"]) {
                 let target = json!({ "bucket": bucket, "key": entry["key"] });
@@ -222,6 +276,19 @@ impl Contents {
                 );
             }
         }
+        calls.push(self.list_holds());
         [calls, self.writes].concat()
+    }
+
+    /// Omits the fields that depend on the time of the call.
+    fn list_holds(&self) -> Call {
+        let call = Call::execute(&self.client, "list_garbage_holds", json!({}));
+        let select_fields = |hold: &Value| {
+            Value::from_iter(
+                ["hold_id", "name", "buckets", "duration_s"].map(|name| (name, hold[name].clone())),
+            )
+        };
+        let holds = Value::from_iter(get_array(&call.response["holds"]).iter().map(select_fields));
+        Call { response: json!({ "holds": holds }), ..call }
     }
 }

@@ -15,12 +15,16 @@ use tempfile::TempDir;
 use zonemeta_protocol::{Hello, WIRE_VERSION};
 use zonemeta_transport::{DialOptions, accept, dial};
 
-use self::calls::Call;
+use self::calls::{Call, contains_fields};
+use crate::backup::run_line;
 use crate::cluster::DevCluster;
-use crate::http::{HttpClient, get_string};
+use crate::http::{HttpClient, get_array, get_string};
 use crate::process::{PROGRAM, TIMEOUT, build_command, run_command, wait_until};
 
 const ARCHIVE_NAME: &str = "cluster.tar.gz";
+/// Like [`CHANGES_NAME`], in fixtures from 0.4.0 on.
+const BACKUP_NAME: &str = "backup.tar.gz";
+const CHANGES_NAME: &str = "changes.json";
 const CALLS_NAME: &str = "calls.jsonl";
 const EXPORT_NAME: &str = "export.jsonl";
 const NODE_NAMES: [&str; 3] = ["node-1", "node-2", "node-3"];
@@ -53,9 +57,13 @@ fn parse_export_lines(export: &str, kind: &str) -> Vec<Value> {
 }
 
 fn extract_fixture(fixture: &Path) -> TempDir {
+    extract_archive(&fixture.join(ARCHIVE_NAME))
+}
+
+fn extract_archive(archive_path: &Path) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     let mut command = Command::new("tar");
-    command.args(["--extract", "--no-same-owner", "--touch", "--file"]).arg(fixture.join(ARCHIVE_NAME));
+    command.args(["--extract", "--no-same-owner", "--touch", "--file"]).arg(archive_path);
     run_command(command.current_dir(&directory)).expect_success();
     directory
 }
@@ -78,6 +86,10 @@ fn check_fixture(fixture: &Path) {
     let client = cluster.connect_http(0);
     for line in fs::read_to_string(fixture.join(CALLS_NAME)).unwrap().lines() {
         serde_json::from_str::<Call>(line).unwrap().check_response(&client);
+    }
+    let has_backup = fixture.join(BACKUP_NAME).exists();
+    if has_backup {
+        check_changes(&cluster, &fixture.join(CHANGES_NAME));
     }
     assert_eq!(
         cluster.run_cli(&SETTINGS_ARGUMENTS).expect_json()["zone_repair_delay_s"],
@@ -103,6 +115,35 @@ fn check_fixture(fixture: &Path) {
     assert_eq!(list_disk_directories(cluster.get_directory()), stored_disks, "a node abandoned its disk");
     drop(cluster);
     check_import(&fixture.join(EXPORT_NAME), &objects);
+    if has_backup {
+        check_restore(&fixture.join(BACKUP_NAME), &objects);
+    }
+}
+
+/// Returns the changes of all feeds, by bucket and key, and for each key in commit order.
+fn read_changes(cluster: &DevCluster) -> Vec<Value> {
+    let output = run_line(cluster, "changes").expect_success();
+    let pages = output.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let mut changes = Vec::from_iter(pages.flat_map(|page| get_array(&page["changes"]).to_vec()));
+    changes.sort_by_key(|change| ["bucket", "key"].map(|field| get_string(&change[field])));
+    changes
+}
+
+fn check_changes(cluster: &DevCluster, changes_path: &Path) {
+    let expected: Value = serde_json::from_slice(&fs::read(changes_path).unwrap()).unwrap();
+    let committed_at: Timestamp = get_string(&expected[0]["committed_at"]).parse().unwrap();
+    // Changes expire by the wall clock. The margin covers the fixture's earlier changes.
+    if Timestamp::now().duration_since(committed_at).as_secs() < contents::CHANGE_RETENTION_S - 3600 {
+        let actual = Value::from(read_changes(cluster));
+        assert!(contains_fields(&actual, &expected), "the changes are {actual}; expected {expected}");
+    }
+}
+
+fn check_restore(backup_path: &Path, objects: &[Value]) {
+    let (cluster, backup_directory) = (DevCluster::start(3), extract_archive(backup_path));
+    let command = format!("restore {} --assume-bytes-exist", backup_directory.path().display());
+    run_line(&cluster, &command).expect_success();
+    assert!(parse_export_lines(&export_cluster(&cluster), "object") == objects);
 }
 
 fn is_in_the_past(object: &Value) -> bool {

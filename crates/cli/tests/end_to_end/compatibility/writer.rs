@@ -21,6 +21,11 @@ pub fn write_fixture(fixture: &Path) -> bool {
     // A split by load would change the recorded results of `locate_key`.
     let settings = ["--zone-repair-delay-s", &delay, "--min-balanced-load", "1000000"];
     cluster.run_cli(&[&SETTINGS_ARGUMENTS[..], &settings].concat()).expect_success();
+    run_line(&cluster, "admin configure --garbage-grace-period-s 7200 --outcome-retention-s 7200")
+        .expect_success();
+    let inventory_path = cluster.get_directory().join("inventory.toml");
+    run_line(&cluster, &format!("admin advance-epoch --inventory {}", inventory_path.display()))
+        .expect_success();
     let mut contents = Contents::new(cluster.connect_http(0));
     contents.write_buckets("flushed");
     contents.write_incompressible_bucket("flushed-random");
@@ -28,6 +33,13 @@ pub fn write_fixture(fixture: &Path) -> bool {
     write_until_checkpoint(&cluster);
     let manifests = read_manifests(&cluster);
     contents.write_buckets("logged");
+    let backup_directory = tempfile::tempdir().unwrap();
+    let backup_command = format!("backup {} --hold 35d", backup_directory.path().display());
+    run_line(&cluster, &backup_command).expect_success();
+    contents.write_edits("logged-configured", "after-scan");
+    run_line(&cluster, &backup_command).expect_success();
+    create_archive(&fixture.join(BACKUP_NAME), backup_directory.path(), &["."]);
+    fs::write(fixture.join(CHANGES_NAME), Value::from(read_changes(&cluster)).to_string() + "\n").unwrap();
 
     let lines = contents.collect_calls().into_iter().map(|call| serde_json::to_string(&call).unwrap() + "\n");
     fs::write(fixture.join(CALLS_NAME), lines.collect::<String>()).unwrap();
@@ -36,11 +48,14 @@ pub fn write_fixture(fixture: &Path) -> bool {
     (0..NODE_NAMES.len()).for_each(|index| cluster.kill_node(index));
     cluster.stop_dev(Signal::TERM);
 
+    create_archive(&fixture.join(ARCHIVE_NAME), cluster.get_directory(), &NODE_NAMES);
+    read_manifests(&cluster) == manifests
+}
+
+fn create_archive(archive_path: &Path, directory: &Path, names: &[&str]) {
     let mut command = Command::new("tar");
     command.args(["--create", "--gzip", "--owner=0", "--group=0", "--exclude=node.log", "--file"]);
-    command.arg(fixture.join(ARCHIVE_NAME)).args(NODE_NAMES).current_dir(cluster.get_directory());
-    run_command(&mut command).expect_success();
-    read_manifests(&cluster) == manifests
+    run_command(command.arg(archive_path).args(names).current_dir(directory)).expect_success();
 }
 
 /// The lowest `memory_mib` lowers the log size between checkpoints to a few MiB. With one worker, a checkpoint
@@ -59,6 +74,7 @@ fn start_small_cluster() -> DevCluster {
             worker_count: Some(1),
             shards_per_node: Some(1),
             memory_mib: Some(128),
+            failure_domain: Some(format!("rack-{}", node.zone)),
             ..NodeConfig::new(node.id, "data".into(), node.address.clone(), nodes.clone())
         };
         let node_directory = directory.path().join(name);
