@@ -22,9 +22,10 @@ use crate::http::{HttpClient, get_array, get_string};
 use crate::process::{PROGRAM, TIMEOUT, build_command, run_command, wait_until};
 
 const ARCHIVE_NAME: &str = "cluster.tar.gz";
-/// Like [`CHANGES_NAME`], in fixtures from 0.4.0 on.
+/// Like [`CHANGES_NAME`] and [`CREDENTIALS_NAME`], in fixtures from 0.4.0 on.
 const BACKUP_NAME: &str = "backup.tar.gz";
 const CHANGES_NAME: &str = "changes.json";
+const CREDENTIALS_NAME: &str = "credentials.json";
 const CALLS_NAME: &str = "calls.jsonl";
 const EXPORT_NAME: &str = "export.jsonl";
 const NODE_NAMES: [&str; 3] = ["node-1", "node-2", "node-3"];
@@ -89,7 +90,9 @@ fn check_fixture(fixture: &Path) {
     }
     let has_backup = fixture.join(BACKUP_NAME).exists();
     if has_backup {
-        check_changes(&cluster, &fixture.join(CHANGES_NAME));
+        check_changes(&cluster, &read_json(&fixture.join(CHANGES_NAME)));
+        let credentials = run_line(&cluster, "admin credential list").expect_json();
+        assert!(contains_fields(&credentials, &read_json(&fixture.join(CREDENTIALS_NAME))), "{credentials}");
     }
     assert_eq!(
         cluster.run_cli(&SETTINGS_ARGUMENTS).expect_json()["zone_repair_delay_s"],
@@ -129,13 +132,16 @@ fn read_changes(cluster: &DevCluster) -> Vec<Value> {
     changes
 }
 
-fn check_changes(cluster: &DevCluster, changes_path: &Path) {
-    let expected: Value = serde_json::from_slice(&fs::read(changes_path).unwrap()).unwrap();
+fn read_json(path: &Path) -> Value {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+fn check_changes(cluster: &DevCluster, expected: &Value) {
     let committed_at: Timestamp = get_string(&expected[0]["committed_at"]).parse().unwrap();
     // Changes expire by the wall clock. The margin covers the fixture's earlier changes.
     if Timestamp::now().duration_since(committed_at).as_secs() < contents::CHANGE_RETENTION_S - 3600 {
         let actual = Value::from(read_changes(cluster));
-        assert!(contains_fields(&actual, &expected), "the changes are {actual}; expected {expected}");
+        assert!(contains_fields(&actual, expected), "the changes are {actual}; expected {expected}");
     }
 }
 

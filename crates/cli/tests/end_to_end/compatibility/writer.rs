@@ -6,7 +6,8 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::json;
-use zonemeta_protocol::{NodeId, NodeInfo};
+use zonemeta_client::{Client, ClientConfig, Options};
+use zonemeta_protocol::{ControlRequest, CredentialRequest, CredentialRole, Grant, NodeId, NodeInfo};
 use zonemeta_server::NodeConfig;
 
 use super::contents::Contents;
@@ -28,11 +29,15 @@ pub fn write_fixture(fixture: &Path) -> bool {
         .expect_success();
     let mut contents = Contents::new(cluster.connect_http(0));
     contents.write_buckets("flushed");
+    write_credentials(&cluster, "flushed");
     contents.write_incompressible_bucket("flushed-random");
     cluster.wait_until_replicated();
     write_until_checkpoint(&cluster);
     let manifests = read_manifests(&cluster);
     contents.write_buckets("logged");
+    write_credentials(&cluster, "logged");
+    fs::write(fixture.join(CREDENTIALS_NAME), run_line(&cluster, "admin credential list").expect_success())
+        .unwrap();
     let backup_directory = tempfile::tempdir().unwrap();
     let backup_command = format!("backup {} --hold 35d", backup_directory.path().display());
     run_line(&cluster, &backup_command).expect_success();
@@ -50,6 +55,24 @@ pub fn write_fixture(fixture: &Path) -> bool {
 
     create_archive(&fixture.join(ARCHIVE_NAME), cluster.get_directory(), &NODE_NAMES);
     read_manifests(&cluster) == manifests
+}
+
+/// Registers two credentials and revokes one. `admin credential issue` would require TLS.
+fn write_credentials(cluster: &DevCluster, prefix: &str) {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(ClientConfig::new(vec![cluster.nodes[0].address.clone()])).unwrap();
+        for name in ["current", "revoked"].map(|name| format!("{prefix}-{name}")) {
+            let grant = Grant {
+                role: CredentialRole::ReadWrite,
+                has_all_buckets: false,
+                buckets: vec![format!("{prefix}-plain")],
+                revocation_timeout_s: 60,
+            };
+            let request = ControlRequest::from(CredentialRequest::Put { name, last_version: 0, grant });
+            client.execute(request.into(), Options::with_timeout(TIMEOUT)).await.unwrap();
+        }
+    });
+    run_line(cluster, &format!("admin credential revoke {prefix}-revoked")).expect_success();
 }
 
 fn create_archive(archive_path: &Path, directory: &Path, names: &[&str]) {
