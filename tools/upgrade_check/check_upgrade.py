@@ -20,6 +20,7 @@ from entry_point import configure_process, write_report
 from faults import FaultInjector
 from history import Violation
 from namespaces import enter_namespaces
+from version_changes import stop_reusing_locations
 
 BASE_PORT = 21000
 BUCKET_NAME = "new-features"
@@ -95,6 +96,7 @@ class UpgradeInjector:
             await run_scenario("refuse new requests", partial(self.check_new_requests, 400))
             await run_scenario("empty_disk", partial(self.injector.damage_disk, "empty_disk"))
             await self.replace_zone_by_zone(self.old_binary, signal_number)
+        stop_reusing_locations()
         await self.replace_zone_by_zone(self.new_binary, signal.SIGTERM)
         await run_scenario("admin upgrade", self.raise_cluster_version)
         await run_scenario("accept new requests", partial(self.check_new_requests, 200))
