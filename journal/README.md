@@ -81,6 +81,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Scripted scenario tests](scenario-tests.md)
 - [Recoveries in the simulator](simulated-recovery.md)
 - [The simulator](simulator.md)
+- [Sizing for 30 and 100 billion objects](sizing.md)
 - [Slow, lossy and partly connected networks](slow-networks.md)
 - [Long runs on real processes](soak.md)
 - [Splits and balancing while a zone is down](splits-during-outage.md)
