@@ -35,3 +35,17 @@ A bound on revocation and service without the controller exclude each other. The
 Each process that has seen a named certificate reads every 2 s: 300 requests per second at 600 nodes, by calculation. Other processes send nothing.
 
 Connections are not closed at a revocation. That would turn accepted writes into unknown outcomes, and the caller could connect again.
+
+## Measurements
+
+Six TLS nodes and one proxy on two cores of a busy machine, with open HTTP connections to all seven.
+
+| Case | Result |
+|---|---|
+| From the return of `revoke` to the last refusal, 10 trials | 0.35 to 1.95 s, median 1.3 s |
+| The proxy is paused, the credential revoked, and a request waits in its socket when it resumes after 10 s | `retry_later` |
+| The zone of the controller's leader is paused for 13 s | No failed lookup |
+| Two voters of the controller are paused for 13 s | `retry_later` from 9.2 s on with the default timeout. No failure with 600 s, or with a role's certificate |
+| A proxy of 0.3.0 | Refuses the handshake on both ports |
+
+The first audit log had 11 lines for one split and over 60 for one bootstrap, because clients poll them. Equal requests of a connection now share a line for a second.

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use zonemeta_node::{AdmissionFilter, ConnectionId, Input};
 use zonemeta_protocol::{
-    AuditEntry, MAX_CONGESTED_CLIENT_DELAY, MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request,
-    RequestBody, RequestHeader, Response, WritePacer, codec,
+    MAX_CONGESTED_CLIENT_DELAY, MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request, RequestBody,
+    RequestHeader, Response, WritePacer, codec,
 };
 use zonemeta_transport::{FrameSocket, Poller, SocketEvent, TransportError, encode_frame};
 
@@ -260,15 +260,6 @@ impl ClientConnections {
     }
 }
 
-#[cold]
-fn audit_request(permit: &ClientPermit, body: &RequestBody, entry: AuditEntry) {
-    if let Some((identity, address)) = permit.audited_caller.as_deref()
-        && identity.get_role().authorize_request(body).is_ok()
-    {
-        zonemeta_http::write_audit_line(identity, *address, entry);
-    }
-}
-
 impl Router {
     fn route_requests(
         &mut self,
@@ -303,10 +294,8 @@ impl Router {
             }
             let request: Request = codec::decode_message(payload)?;
             state.timeout_ms = request.timeout_ms;
-            if let Some(entry) =
-                state.permit.audited_caller.as_ref().and_then(|_| request.body.build_audit_entry())
-            {
-                audit_request(&state.permit, &request.body, entry);
+            if let Some(audit) = &mut state.permit.audit {
+                audit.record_request(received_at, &request.body);
             }
             has_relay |= matches!(request.body, RequestBody::Relay(..));
             match self.host.assignment.find_request_worker(&request.body) {

@@ -15,6 +15,7 @@ use zonemeta_transport::{
 };
 
 use crate::host::Host;
+use crate::network::connection_audit::ConnectionAudit;
 use crate::network::connection_limit::{Caller, ConnectionLimit, ConnectionPermit};
 use crate::network::listener::{AcceptedSocket, accept_sockets};
 
@@ -31,7 +32,7 @@ pub(crate) struct ClientPermit {
     connection_count: Gauge,
     _share: Option<ConnectionPermit>,
     /// `None` for a node, whose frontend has logged the request with its own caller.
-    pub audited_caller: Option<Box<(Identity, IpAddr)>>,
+    pub audit: Option<Box<ConnectionAudit>>,
 }
 
 impl ClientPermit {
@@ -43,7 +44,7 @@ impl ClientPermit {
     ) -> Result<ClientPermit, String> {
         let share = (caller.1 != Role::Node).then(|| limit.acquire_permit(caller)).transpose()?;
         connection_count.inc();
-        Ok(ClientPermit { connection_count: connection_count.clone(), _share: share, audited_caller: None })
+        Ok(ClientPermit { connection_count: connection_count.clone(), _share: share, audit: None })
     }
 }
 
@@ -140,9 +141,9 @@ impl Acceptor {
         address: IpAddr,
     ) -> Result<NewConnection, TransportError> {
         let mut permit = self.acquire_permit((address, socket.remote_role))?;
-        permit.audited_caller = identity
+        permit.audit = identity
             .filter(|_| socket.remote_role != Role::Node)
-            .map(|identity| Box::new((identity, address)));
+            .map(|identity| Box::new(ConnectionAudit::new(identity, address)));
         // Without TLS a node's own client, which reports to the controller, looks like any other local process.
         if self.host.process.tls.is_none() {
             socket.remote_role = Role::Node;

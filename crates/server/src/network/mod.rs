@@ -1,6 +1,7 @@
 //! The TCP connections of the native protocol, from clients and between peers.
 
 pub(crate) mod client_connections;
+mod connection_audit;
 pub(crate) mod connection_limit;
 pub(crate) mod event_loop;
 pub(crate) mod frame_batch;
