@@ -34,17 +34,17 @@ impl Partition {
     }
 
     /// Cuts the partition at shard boundaries into at most `max_count`, with equally many shards each. Shards split by
-    /// size, so the parts have similar sizes.
+    /// size, so the parts have similar sizes. A cut is the partition's first position in its shard, because the shard's
+    /// start can hold a key of another tenant's bucket.
     pub fn divide_by_shards(&self, map: &ClusterMap, max_count: usize) -> Vec<Partition> {
-        let mut shard_starts = Vec::new();
+        let mut run_starts = Vec::new();
         let mut position = &self.range.start;
         while let Some(run) = self.find_next_range(position) {
-            let shard = &map.shards[map.find_shard_index(&run.start)];
-            shard_starts.push(&shard.range.start);
-            position = &shard.range.end;
+            position = &map.shards[map.find_shard_index(&run.start)].range.end;
+            run_starts.push(run.start);
         }
-        let count = max_count.min(shard_starts.len());
-        let cuts = (1..count).map(|index| shard_starts[index * shard_starts.len() / count]);
+        let count = max_count.min(run_starts.len());
+        let cuts = (1..count).map(|index| &run_starts[index * run_starts.len() / count]);
         let bounds: Vec<_> = [&self.range.start].into_iter().chain(cuts).chain([&self.range.end]).collect();
         let ranges =
             bounds.windows(2).map(|pair| PositionRange { start: pair[0].clone(), end: pair[1].clone() });
@@ -124,6 +124,16 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn name_no_key_of_another_bucket() {
+        let other_position = BucketLayout::new(BucketId(8), 1).locate_key("secret");
+        let bucket = PartitionBucket { name: "photos".into(), layout: BucketLayout::new(BucketId(7), 1024) };
+        let partitions =
+            Partition::new(Some(bucket)).divide_by_shards(&build_map(vec![other_position]), 1000);
+        assert_eq!(partitions.len(), 49);
+        assert!(partitions.iter().all(|partition| partition.range.start.is_stripe_start()));
     }
 
     #[test]
