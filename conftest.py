@@ -31,6 +31,41 @@ class Cluster:
                 os.kill(node["pid"], signal.SIGKILL)
 
 
+class TlsCluster:
+    """Three nodes and two proxies, with a versioned bucket `photos`. Index 0 of each list is the target of faults."""
+
+    def __init__(self, directory, cleanup):
+        self.directory, self.cleanup, base_port = directory, cleanup, find_free_ports()
+        self.credentials = directory / "read-write"
+        addresses = [f"127.0.0.1:{port}" for port in range(base_port, base_port + 10)]
+        self.node_addresses, self.proxy_addresses = addresses[1:6:2], addresses[7::2]
+        members = [f"{zone}={address}" for zone, address in zip("abc", addresses[0:6:2], strict=True)]
+        self.run_command("admin", "init", "--output-dir", directory, *members)
+        self.run_command("admin", "add-proxy", "--output-dir", directory, "127.0.0.1")
+        configs = sorted(directory.glob("node-*/node.toml"))
+        for path in configs:
+            path.write_text("worker_count = 1\nshards_per_node = 2\n" + path.read_text())
+        self.nodes = [self.start_process("node", "--config", path) for path in configs]
+        endpoints = f"--endpoint={','.join(addresses[0:6:2])}"
+        options = [endpoints, f"--credentials={directory}/administrator", f"--timeout={TIMEOUT_S}s"]
+        self.run_command(*options, "admin", "bootstrap")
+        command = ["proxy", endpoints, f"--credentials={directory}/proxy-read-write@127.0.0.1", "--threads=1"]
+        self.proxies = [
+            self.start_process(*command, f"--listen-address={native}", f"--http-address={http}")
+            for native, http in zip(addresses[6::2], self.proxy_addresses, strict=True)
+        ]
+        self.run_command(*options, "bucket", "create", "photos", "--versioning")
+        self.run_command(*options, "admin", "verify")
+
+    def run_command(self, *arguments):
+        subprocess.run([PROGRAM_DIRECTORY / "zonemeta", *arguments], check=True, stdout=subprocess.DEVNULL)
+
+    def start_process(self, *arguments):
+        process = self.cleanup.enter_context(subprocess.Popen([PROGRAM_DIRECTORY / "zonemeta", *arguments]))
+        self.cleanup.callback(process.kill)
+        return process
+
+
 def wait_until(condition):
     deadline = time.monotonic() + TIMEOUT_S
     while not condition():
@@ -79,3 +114,9 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def private_cluster(tmp_path_factory):
     yield from run_cluster(tmp_path_factory.mktemp("cluster"))
+
+
+@pytest.fixture
+def tls_cluster(tmp_path_factory):
+    with contextlib.ExitStack() as cleanup:
+        yield TlsCluster(tmp_path_factory.mktemp("cluster"), cleanup)

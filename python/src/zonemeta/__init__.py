@@ -2,7 +2,9 @@
 
 import pkgutil
 
-from zonemeta.client import Client, generate_request_id
+from zonemeta.async_client import AsyncClient
+from zonemeta.calls import generate_request_id
+from zonemeta.client import Client
 from zonemeta.errors import (
     CursorExpired,
     Error,
@@ -32,6 +34,7 @@ from zonemeta.types import (
 __path__ = pkgutil.extend_path(__path__, __name__)
 
 __all__ = [
+    "AsyncClient",
     "Client",
     "CursorExpired",
     "Delete",

@@ -41,23 +41,41 @@ class Request:
         return isinstance(result, RetryLater) or (is_unknown and self.is_repeatable())
 
 
+class RetrySchedule:
+    """The attempts of one call. Its user sends `unfinished`, and sleeps."""
+
+    def __init__(self, requests: Sequence[Request], timeout_s: float) -> None:
+        self.unfinished, self.remaining_s = requests, timeout_s
+        self._deadline = time.monotonic() + timeout_s
+        self._backoff_s = FIRST_BACKOFF_S
+
+    def record_results(self, results: Sequence[Any]) -> float | None:
+        """Takes one result for each of `unfinished`. Returns the delay before the next attempt, or None without one."""
+        pairs = zip(self.unfinished, results, strict=True)
+        self.unfinished = [request for request, result in pairs if request.record_result(result)]
+        if not self.unfinished:
+            return None
+        hint_ms = max(result.retry_after_ms for result in results if isinstance(result, Error))
+        delay_s = max(self._backoff_s, hint_ms / 1000) * random.uniform(1, 2)
+        self._backoff_s = min(2 * self._backoff_s, MAX_BACKOFF_S)
+        return delay_s if time.monotonic() + delay_s < self._deadline else None
+
+    def update_remaining_time(self) -> bool:
+        """Returns whether any remains. A suspended or busy process sleeps longer than the delay."""
+        self.remaining_s = self._deadline - time.monotonic()
+        return self.remaining_s > 0
+
+
 def repeat_requests(
     requests: Sequence[Request],
     send_attempt: Callable[[Sequence[Request], float], Sequence[Any]],
     timeout_s: float,
 ) -> None:
     """`send_attempt` takes the unfinished requests and the remaining time, and returns one result for each."""
-    deadline = time.monotonic() + timeout_s
-    remaining_s, backoff_s = timeout_s, FIRST_BACKOFF_S
-    while requests:
-        results = list(zip(requests, send_attempt(requests, remaining_s), strict=True))
-        requests = [request for request, result in results if request.record_result(result)]
-        hint_ms = max(result.retry_after_ms if isinstance(result, Error) else 0 for _, result in results)
-        delay_s = max(backoff_s, hint_ms / 1000) * random.uniform(1, 2)
-        if not requests or time.monotonic() + delay_s >= deadline:
+    schedule = RetrySchedule(requests, timeout_s)
+    while schedule.unfinished:
+        if (delay_s := schedule.record_results(send_attempt(schedule.unfinished, schedule.remaining_s))) is None:
             return
         time.sleep(delay_s)
-        # A suspended or busy process sleeps longer than `delay_s`.
-        if (remaining_s := deadline - time.monotonic()) <= 0:
+        if not schedule.update_remaining_time():
             return
-        backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)

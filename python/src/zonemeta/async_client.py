@@ -1,0 +1,111 @@
+"""The client for asyncio."""
+
+import asyncio
+import os
+from collections.abc import AsyncIterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Self, TypeVar
+
+from zonemeta.base_client import BaseClient
+from zonemeta.calls import Call, Listing
+from zonemeta.errors import build_error
+from zonemeta.retry import RetrySchedule
+
+# The operations on one key. Listings use HTTP, because a page would delay the other calls of the stream.
+STREAMED_OPERATIONS = {
+    *("get_object", "put_object", "delete_object", "relocate_object", "update_metadata", "get_outcome"),
+    *("create_upload", "put_part", "complete_upload", "abort_upload"),
+}
+# A stream runs no more calls at a time.
+MAX_CALL_COUNT = 4096
+
+T = TypeVar("T")
+
+
+class AsyncClient(BaseClient):
+    """Has the operations of `Client`, for the tasks of one event loop. Requires `zonemeta[grpc]`.
+
+    At most `max_call_count` calls are in progress or in a backoff. Further ones wait, in order, for up to half of
+    `timeout_s`, and then raise `RetryLater`.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        *,
+        credentials: str | os.PathLike[str] | None = None,
+        timeout_s: float = 10,
+        attempt_timeout_s: float = 2,
+        pool_size: int = 32,
+        max_call_count: int = 256,
+    ) -> None:
+        from zonemeta.async_transport import AsyncTransport
+
+        if not 1 <= max_call_count <= MAX_CALL_COUNT:
+            raise ValueError(f"max_call_count is {max_call_count}; expected 1 to {MAX_CALL_COUNT}")
+        super().__init__(endpoints, credentials, timeout_s, attempt_timeout_s, pool_size)
+        self._streams = AsyncTransport(endpoints, credentials, attempt_timeout_s, self._response_margin_s)
+        self._max_call_count, self._permits = max_call_count, asyncio.Semaphore(max_call_count)
+        # It starts a thread only if none is idle.
+        self._executor = ThreadPoolExecutor(max_call_count, "zonemeta-http")
+        self._is_closed = False
+
+    async def close(self) -> None:
+        """Calls in progress make no further attempt."""
+        self._is_closed = True
+        self._executor.shutdown(wait=False)
+        self._transport.close()
+        await self._streams.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    async def _execute_call(self, call: Call[T]) -> T:
+        schedule = RetrySchedule(call.requests, self._timeout_s + call.wait_s)
+        if await self._acquire_permit(schedule):
+            try:
+                while schedule.unfinished:
+                    if (delay_s := schedule.record_results(await self._send_attempt(call, schedule))) is None:
+                        break
+                    await asyncio.sleep(delay_s)
+                    if not schedule.update_remaining_time():
+                        break
+            finally:
+                self._permits.release()
+        else:
+            message = f"calls in progress stayed at max_call_count, {self._max_call_count}"
+            schedule.record_results([build_error("retry_later", message) for _ in call.requests])
+        return call.get_result()
+
+    async def _acquire_permit(self, schedule: RetrySchedule) -> bool:
+        if not self._permits.locked():
+            return await self._permits.acquire()
+        # A call that started near its deadline would add load, and end with an unknown outcome.
+        try:
+            async with asyncio.timeout(self._timeout_s / 2):
+                await self._permits.acquire()
+        except TimeoutError:
+            return False
+        if not (has_time := schedule.update_remaining_time()):
+            self._permits.release()
+        return has_time
+
+    async def _send_attempt(self, call: Call[Any], schedule: RetrySchedule) -> list[Any]:
+        requests, remaining_s = schedule.unfinished, schedule.remaining_s
+        if self._is_closed:
+            return [build_error("invalid_argument", "the client is closed") for _ in requests]
+        if call.operation in STREAMED_OPERATIONS:
+            return [await self._streams.send_request(call.operation, requests[0].body, remaining_s)]
+        loop = asyncio.get_running_loop()
+        return await loop.run_in_executor(self._executor, self._send_http_attempt, call, requests, remaining_s)
+
+    async def _iterate_listing(self, listing: Listing[T]) -> AsyncIterator[T]:
+        call: Call[Any] | None = listing.first_call
+        while call is not None:
+            page = await self._execute_call(call)
+            call = listing.build_next_call(page)
+            for item in listing.get_items(page):
+                yield item
