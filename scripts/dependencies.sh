@@ -108,7 +108,7 @@ install_s3_server() {
     has_command weed
 }
 
-# For the Go example.
+# For the Go client.
 install_go_dependencies() {
     local packages=()
     has_command go || packages+=(golang-go)

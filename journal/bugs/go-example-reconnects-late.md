@@ -16,4 +16,4 @@ The delay is at most 1 s. In the same run, two fixed uploaders resumed after 1.3
 
 ## Test
 
-`test_keep_redialing_a_proxy_that_is_down` in `examples/go/tests/test_go_upload.py`.
+`TestKeepRedialingAnEndpointThatIsDown` in `go/retry_test.go`, since the example became a module.

@@ -1,4 +1,4 @@
-package main
+package zonemeta
 
 import (
 	"crypto/tls"
@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/credentials"
 )
 
-// loadCredentials reads a client directory of `zonemeta admin init`. Without one, the proxy must be on loopback.
-func loadCredentials(directory string) (grpc.DialOption, error) {
+// loadCredentials reads a client directory of `zonemeta admin init`. The server must have a certificate for host.
+func loadCredentials(directory, host string) (grpc.DialOption, error) {
 	if directory == "" {
 		return grpc.WithInsecure(), nil
 	}
@@ -24,7 +24,7 @@ func loadCredentials(directory string) (grpc.DialOption, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: x509.NewCertPool()}
+	config := &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: x509.NewCertPool(), ServerName: host}
 	if !config.RootCAs.AppendCertsFromPEM(authority) {
 		return nil, fmt.Errorf("ca.pem in %q has no certificate", directory)
 	}

@@ -1,5 +1,5 @@
 // Upload runs the upload path of a front end in a loop: it stores bytes in a directory, commits their record through
-// a sidecar, and reads it back. It prints the counts and the highest latency as JSON.
+// a proxy or a node, and reads it back. It prints the counts and the highest latency as JSON.
 package main
 
 import (
@@ -15,17 +15,16 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-
+	"zonemeta"
 	zonemetav1 "zonemeta/v1"
 )
 
 var (
-	address       = flag.String("address", "127.0.0.1:7301", "the HTTP address of the proxy")
+	endpoints     = flag.String("endpoints", "127.0.0.1:7301", "the HTTP addresses of proxies or nodes, separated by commas")
 	credentialDir = flag.String("credentials", "", "a directory with ca.pem, certificate.pem and key.pem")
 	bucket        = flag.String("bucket", "photos", "an existing bucket")
 	blobDirectory = flag.String("blob-dir", "", "where the bytes are stored (required)")
@@ -57,7 +56,7 @@ func (totals *summary) recordUpload(latency time.Duration, err error) {
 
 // uploadObject stores the bytes first, so that a committed record never refers to missing ones. A real blob store
 // must also have made them durable by then.
-func uploadObject(ctx context.Context, store *Store, key string, content []byte) error {
+func uploadObject(ctx context.Context, client *zonemeta.Client, key string, content []byte) error {
 	blobID := make([]byte, 16)
 	if _, err := rand.Read(blobID); err != nil {
 		return err
@@ -67,7 +66,7 @@ func uploadObject(ctx context.Context, store *Store, key string, content []byte)
 		return err
 	}
 	checksum := sha256.Sum256(content)
-	version, err := store.CommitObject(ctx, &zonemetav1.PutObjectRequest{
+	written, err := client.PutObject(ctx, &zonemetav1.PutObjectRequest{
 		Bucket:    *bucket,
 		Key:       key,
 		Size:      uint64(len(content)),
@@ -75,24 +74,25 @@ func uploadObject(ctx context.Context, store *Store, key string, content []byte)
 		Locations: []*zonemetav1.Location{{VolumeId: 1, BlobId: blobID}},
 	})
 	if err != nil {
-		if !errors.Is(err, ErrOutcomeUnknown) {
+		// After any other error nothing refers to the bytes. After this one, keep them until GetOutcome answers NOT_COMMITTED.
+		if !errors.Is(err, zonemeta.ErrOutcomeUnknown) {
 			os.Remove(blobPath)
 		}
 		return err
 	}
-	record, err := store.GetObject(ctx, *bucket, key)
-	if err == nil && (record.Version != version || !bytes.Equal(record.Checksum, checksum[:])) {
-		return fmt.Errorf("key %q has record %v; expected version %d and checksum %x", key, record, version, checksum)
+	record, err := client.GetObject(ctx, &zonemetav1.GetObjectRequest{Bucket: *bucket, Key: key})
+	if err == nil && (record.Version != written.Version || !bytes.Equal(record.Checksum, checksum[:])) {
+		return fmt.Errorf("key %q has record %v; expected version %d and checksum %x", key, record, written.Version, checksum)
 	}
 	return err
 }
 
-func runUploads(store *Store, workerIndex int, totals *summary) {
+func runUploads(client *zonemeta.Client, workerIndex int, totals *summary) {
 	for end := time.Now().Add(*duration); time.Now().Before(end); {
 		start := time.Now()
 		key := fmt.Sprintf("worker-%d/%d.txt", workerIndex, start.UnixNano())
 		ctx, cancel := context.WithTimeout(context.Background(), *timeout)
-		err := uploadObject(ctx, store, key, []byte(key))
+		err := uploadObject(ctx, client, key, []byte(key))
 		cancel()
 		totals.recordUpload(time.Since(start), err)
 	}
@@ -103,25 +103,18 @@ func main() {
 	if *blobDirectory == "" {
 		log.Fatal("-blob-dir is missing; expected a directory")
 	}
-	security, err := loadCredentials(*credentialDir)
+	client, err := zonemeta.NewClient(zonemeta.Config{Endpoints: strings.Split(*endpoints, ","), Credentials: *credentialDir, Timeout: *timeout})
 	if err != nil {
 		log.Fatal(err)
 	}
-	// By default, the delay between dials grows to 120 s, so calls would fail long after the proxy has returned.
-	reconnection := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: 20 * time.Second}
-	reconnection.Backoff.MaxDelay = maxRetryDelay
-	connection, err := grpc.Dial(*address, security, grpc.WithConnectParams(reconnection))
-	if err != nil {
-		log.Fatal(err)
-	}
-	store := &Store{client: zonemetav1.NewMetadataClient(connection)}
+	defer client.Close()
 	var totals summary
 	var workers sync.WaitGroup
 	for workerIndex := 0; workerIndex < *workerCount; workerIndex++ {
 		workers.Add(1)
 		go func(workerIndex int) {
 			defer workers.Done()
-			runUploads(store, workerIndex, &totals)
+			runUploads(client, workerIndex, &totals)
 		}(workerIndex)
 	}
 	workers.Wait()
