@@ -42,8 +42,13 @@ pub(crate) struct QuorumRule<'a> {
 }
 
 /// Returns the highest of `values` that a majority reaches.
-fn find_majority_value<T: Ord + Copy>(values: impl Iterator<Item = T>) -> T {
-    let mut values: SmallVec<[T; 3]> = values.collect();
+#[inline]
+fn find_majority_value<T: Ord + Copy>(iterator: impl Iterator<Item = T>) -> T {
+    let mut values = SmallVec::<[T; 3]>::new();
+    iterator.for_each(|value| values.push(value));
+    if let [first, second, third] = values[..] {
+        return third.clamp(first.min(second), first.max(second));
+    }
     values.sort_unstable();
     values[(values.len() - 1) / 2]
 }

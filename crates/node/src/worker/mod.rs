@@ -362,6 +362,8 @@ impl Worker {
     /// Between frames, a follower still logs the entries that it receives, and a leader answers those that
     /// have committed. The shards stay dirty.
     fn apply_messaged_shards(&mut self) -> StorageResult<()> {
+        self.messaged_shards.sort_unstable();
+        self.messaged_shards.dedup();
         for shard_id in &self.messaged_shards {
             if let Some(shard) = self.shards.get_mut(shard_id) {
                 shard.apply_entries(&self.node, &mut self.context, &mut self.effect_buffer)?;
