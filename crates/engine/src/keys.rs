@@ -40,12 +40,25 @@ pub fn count_common_bytes(left: &[u8], right: &[u8]) -> usize {
     count + left[count..].iter().zip(&right[count..]).take_while(|(left, right)| left == right).count()
 }
 
+/// Returns how many of the ascending `heads` are at most `head`. Each step compares three, whose cache misses overlap.
+#[inline]
+fn count_heads_up_to(heads: &[u128], head: u128) -> usize {
+    let (mut start, mut length) = (0, heads.len());
+    while length > 4 {
+        let step = length / 4;
+        let lower_count = (1..4).filter(|index| heads[start + index * step] <= head).count();
+        start += lower_count * step;
+        length = if lower_count == 3 { length - 3 * step } else { step };
+    }
+    start + heads[start..start + length].iter().filter(|other| **other <= head).count()
+}
+
 /// Returns the index of the last of some ascending keys that is at most `key`, or 0 if there is none.
 /// `get_key` is called only for keys that share their head with `key`.
 #[inline]
 pub fn find_floor<'a>(heads: &[u128], key: &[u8], get_key: impl Fn(usize) -> &'a [u8]) -> usize {
     let head = get_head(key);
-    let mut high = heads.partition_point(|other| *other <= head);
+    let mut high = count_heads_up_to(heads, head);
     if high > 0 && heads[high - 1] == head {
         let mut width = 1;
         while width < high && heads[high - 1 - width] == head {

@@ -5,6 +5,7 @@ use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
+use zonemeta_memory::{prefetch_range, prefetch_value};
 use zonemeta_protocol::{Hello, MonotonicTime};
 
 use crate::frame_buffer::{FrameBuffer, PARTIAL_FRAME_TIMEOUT, RETAINED_BUFFER_BYTES};
@@ -12,6 +13,8 @@ use crate::{Role, TransportError};
 
 /// The most that one system call transfers.
 const CHUNK_BYTES: usize = 64 << 10;
+/// Covers a typical request or response.
+const PREFETCHED_FRAME_BYTES: usize = 256;
 
 /// Temporary storage that all sockets of a thread share, so that it stays in the processor's cache.
 pub struct SocketBuffers {
@@ -103,8 +106,22 @@ impl FrameSocket {
         _ = rustix::net::sockopt::set_tcp_quickack(&self.socket, false);
     }
 
+    /// Starts loading what queueing and writing a frame use. Thousands of connections exceed the processor's cache.
+    #[inline]
+    pub fn prefetch_output(&self) {
+        self.prefetch_state(self.output.as_ptr_range().end);
+    }
+
+    #[inline]
+    fn prefetch_state(&self, frame: *const u8) {
+        prefetch_range(frame.addr(), PREFETCHED_FRAME_BYTES);
+        self.tls.as_deref().into_iter().for_each(prefetch_value);
+    }
+
     /// Makes one system call. Returns how much of the kernel's buffer it took.
     pub fn receive_bytes(&mut self, buffers: &mut SocketBuffers) -> Result<Received, TransportError> {
+        // The cache misses overlap the system call.
+        self.prefetch_state(self.input.bytes.as_ptr());
         let mut received = match self.socket.read(&mut buffers.received) {
             Ok(0) => return Err(TransportError::Closed),
             Ok(size_bytes) => &buffers.received[..size_bytes],

@@ -195,6 +195,9 @@ impl ClientConnections {
                 break;
             }
             let Reverse((_, token)) = self.write_deadlines.pop().expect("the heap has a deadline");
+            if let Some(&Reverse((_, next_token))) = self.write_deadlines.peek() {
+                self.sockets.prefetch_entry(next_token);
+            }
             let client = self.sockets.entries.get_mut(&token).expect("a current deadline has a socket");
             client.state.write_at = None;
             if client.state.read_at.take().is_some_and(|read_at| now - read_at >= DELAYED_ACK_TIMEOUT) {
@@ -224,6 +227,11 @@ impl ClientConnections {
     pub fn queue_batch(&mut self, now: MonotonicTime, batch: &ResponseBatch) {
         let (metrics, max_delay_ms, mut sent_bytes) =
             (self.router.host.get_metrics(), self.router.max_delay_ms, 0);
+        let iter_tokens = || batch.iter_frames().map(|(header, _)| header.connection.0);
+        iter_tokens().for_each(|token| self.sockets.prefetch_entry(token));
+        iter_tokens()
+            .filter_map(|token| self.sockets.entries.get(&token))
+            .for_each(|client| client.socket.prefetch_output());
         for (header, mut frame) in batch.iter_frames() {
             let Some(client) = self.sockets.entries.get_mut(&header.connection.0) else { continue };
             let Entry { socket, state, .. } = &mut **client;

@@ -65,6 +65,11 @@ impl<T> SocketSet<T> {
         });
     }
 
+    /// Starts loading the entry, so that the cache misses of several overlap.
+    pub fn prefetch_entry(&self, token: u64) {
+        self.entries.get(&token).into_iter().for_each(|entry| zonemeta_memory::prefetch_value(&**entry));
+    }
+
     pub fn has_readable_socket(&self) -> bool {
         !self.readable_tokens.is_empty()
     }
@@ -79,6 +84,7 @@ impl<T> SocketSet<T> {
         take_frames: impl FnOnce(u64, &mut Entry<T>) -> Result<(), TransportError>,
     ) {
         let Some(token) = self.readable_tokens.pop_front() else { return };
+        self.readable_tokens.front().into_iter().for_each(|&next_token| self.prefetch_entry(next_token));
         self.update_entry(token, |entry, buffers| {
             entry.is_queued = false;
             let received = entry.socket.receive_bytes(buffers);
