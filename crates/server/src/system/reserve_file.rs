@@ -13,6 +13,8 @@ const FILE_NAME: &str = "reserve";
 /// An idle worker logs this much in an hour.
 const MAX_RESERVE_BYTES: u64 = 16 << 20;
 const DISK_SIZE_DIVISOR: u64 = 32;
+/// btrfs frees an extent only as a whole, and makes one for each `fallocate`.
+const EXTENT_BYTES: u64 = 16 << 10;
 /// The file is created only if this multiple of its size is free, so a start on a nearly full disk does not fill it.
 const MIN_FREE_FACTOR: u64 = 4;
 
@@ -23,9 +25,12 @@ fn compute_reserve_bytes(space: DiskSpace) -> u64 {
 pub(crate) fn create_reserve_file(directory: &Path) -> io::Result<()> {
     let space = OsFileSystem.get_space(directory)?;
     if space.available_bytes >= MIN_FREE_FACTOR * compute_reserve_bytes(space) {
-        let file = std::fs::File::options().append(true).create(true).open(directory.join(FILE_NAME))?;
+        // The file of release 0.3.0 is one extent, so it is replaced.
+        let file = std::fs::File::create(directory.join(FILE_NAME))?;
         // A file system without `fallocate` has no reserve.
-        _ = rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, compute_reserve_bytes(space));
+        _ = (0..compute_reserve_bytes(space)).step_by(EXTENT_BYTES as usize).try_for_each(|offset| {
+            rustix::fs::fallocate(&file, FallocateFlags::empty(), offset, EXTENT_BYTES)
+        });
     }
     Ok(())
 }
@@ -195,5 +200,34 @@ mod tests {
         while engine.run_scrub(&mut |_| Ok(())).unwrap() {}
         assert!(std::fs::read(&manifest_path).unwrap() == expected, "the manifest is still damaged");
         run_command(Command::new("umount").arg("--lazy").arg(path));
+    }
+
+    #[test]
+    fn free_part_of_the_reserve_on_btrfs() {
+        // SAFETY: The flags leave the table of file descriptors shared.
+        if unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }.is_err() {
+            return eprintln!("skipped: mounting needs root");
+        }
+        let (image, directory) = (tempfile::NamedTempFile::new().unwrap(), tempfile::tempdir().unwrap());
+        let path = directory.path();
+        image.as_file().set_len(256 << 20).unwrap();
+        run_command(Command::new("mount").args(["--make-rprivate", "/"]));
+        let is_successful =
+            |command: &mut Command| command.output().is_ok_and(|output| output.status.success());
+        if !is_successful(Command::new("mkfs.btrfs").arg(image.path()))
+            || !is_successful(Command::new("mount").args(["-o", "loop"]).args([image.path(), path]))
+        {
+            return eprintln!("skipped: mkfs.btrfs, btrfs or loop devices are missing");
+        }
+        let measure_available_bytes = || {
+            rustix::fs::syncfs(std::fs::File::open(path).unwrap()).unwrap();
+            OsFileSystem.get_space(path).unwrap().available_bytes
+        };
+        create_reserve_file(path).unwrap();
+        let initial_bytes = measure_available_bytes();
+        ReserveFileSystem::new(path).release_bytes(1 << 20).unwrap();
+        let freed_bytes = measure_available_bytes() - initial_bytes;
+        run_command(Command::new("umount").arg("--lazy").arg(path));
+        assert_eq!(freed_bytes, 1 << 20);
     }
 }
