@@ -245,7 +245,12 @@ fn build_credentials(
     chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
 ) -> Result<Credentials, Box<dyn std::error::Error>> {
-    let expiry_time_s = x509_parser::parse_x509_certificate(&chain[0])?.1.validity().not_after.timestamp();
+    // An expired intermediate certificate fails a handshake too.
+    let mut expiry_time_s = i64::MAX;
+    for certificate in &chain {
+        let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
+        expiry_time_s = expiry_time_s.min(certificate.validity().not_after.timestamp());
+    }
     #[allow(
         deprecated,
         reason = "ring lacks post-quantum key exchange, which docs/operations/security.md states"

@@ -174,3 +174,14 @@ async fn report_a_certificate_that_cannot_be_read() {
     wait_until("the node reports the file", async || cluster.read_log(0).contains("cannot read")).await;
     cluster.connect_as(0, "read-only").await;
 }
+
+#[test]
+fn report_the_earliest_expiry_of_a_chain() {
+    let cluster = TestCluster::generate(true);
+    let files = TlsFiles::from_directory(&cluster.directory.path().join("node-1"));
+    let mut params = rcgen::CertificateParams::default();
+    params.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    let intermediate = params.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().pem();
+    fs::write(&files.certificate, fs::read_to_string(&files.certificate).unwrap() + &intermediate).unwrap();
+    assert_eq!(TlsContext::load(&files).unwrap().get_expiry_time_s(), params.not_after.unix_timestamp());
+}
