@@ -30,6 +30,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Small requests as datagrams](datagrams.md)
 - [Bytes per record, and data beyond memory](density.md)
 - [Dropping cluster version 5](dropping-version-5.md)
+- [Finding hot keys and slow requests](diagnosis.md)
 - [The state engine](engine.md)
 - [The unbatched path](event-loop.md)
 - [Failover with slow disks, gray failures and restarts](failover.md)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use zonemeta_provisioning::NodeGenerator;
-use zonemeta_server::ProxyConfig;
+use zonemeta_server::{DEFAULT_SLOW_REQUEST_MS, MAX_SLOW_REQUEST_MS, ProxyConfig};
 use zonemeta_transport::{Identity, Role};
 
 use crate::node::LogArguments;
@@ -26,6 +26,10 @@ pub struct ProxyArguments {
     /// Each thread has its own connections to the nodes [default: one per core]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
+    /// The latency from which a call is logged
+    #[arg(long, value_name = "MS", default_value_t = DEFAULT_SLOW_REQUEST_MS)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_SLOW_REQUEST_MS))]
+    slow_request_ms: u64,
     /// For benchmarks: requests to nodes outside this zone are delayed by --testing-zone-rtt-us
     #[arg(long, hide = true)]
     testing_zone: Option<String>,
@@ -58,6 +62,7 @@ pub fn run_proxy(arguments: ProxyArguments, client: &ClientArguments) -> Result<
         http_address,
         health_address,
         threads,
+        slow_request_ms,
         log,
         testing_zone,
         testing_zone_rtt_us,
@@ -72,6 +77,7 @@ pub fn run_proxy(arguments: ProxyArguments, client: &ClientArguments) -> Result<
         http_address,
         health_address,
         thread_count,
+        slow_call_threshold: Duration::from_millis(slow_request_ms),
     })
 }
 

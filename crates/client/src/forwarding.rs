@@ -10,13 +10,14 @@ use zonemeta_protocol::{
 use crate::client::Client;
 use crate::clock::read_clocks;
 use crate::driver::{Driver, Recipient};
+use crate::operation_label::OperationLabel;
 use crate::options::Options;
 
 /// Sends the caller to its next proxy. As the answer to a ping, it also applies to the operations in progress.
 pub const PROXY_REFUSAL: Rejection = Rejection::Overloaded { retry_after_ms: 1 };
 
 /// Returns the code of the error with which a proxy has finished an operation.
-pub(crate) fn find_proxy_error(reply: &Reply) -> Option<ErrorCode> {
+pub fn find_proxy_error(reply: &Reply) -> Option<ErrorCode> {
     let Reply::Executed(result) = reply else { return None };
     result.as_ref().as_ref().err().map(|error| error.code)
 }
@@ -37,6 +38,7 @@ pub struct ForwardedRequest {
     /// See [`Operation::is_read`].
     pub is_read: bool,
     is_lookup: bool,
+    pub label: Option<OperationLabel>,
 }
 
 impl ForwardedRequest {
@@ -69,7 +71,8 @@ impl Forwarder<'_> {
         sink: Arc<dyn ReplySink>,
     ) {
         let (is_read, is_lookup) = (operation.is_read(), matches!(operation, Operation::GetObject { .. }));
-        let request = ForwardedRequest { id, received_at: self.now.monotonic, is_read, is_lookup };
+        let label = OperationLabel::from_operation(&operation);
+        let request = ForwardedRequest { id, received_at: self.now.monotonic, is_read, is_lookup, label };
         self.driver.start_operation(self.now, operation, options, Recipient::Caller(sink, request));
     }
 }

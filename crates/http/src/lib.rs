@@ -18,6 +18,7 @@ mod origin;
 mod request;
 mod response;
 mod shared_budget;
+mod slow_calls;
 
 use std::ops::Deref;
 use std::time::Duration;
@@ -27,7 +28,9 @@ use axum::http::{HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use axum::{Router, middleware};
+use zonemeta_client::OperationLabel;
 use zonemeta_protocol::{Error, ErrorCode};
+use zonemeta_transport::read_monotonic_clock;
 
 pub use crate::authorization::{Caller, CredentialDirectory, Execution, write_audit_line};
 use crate::body::BufferedBody;
@@ -43,6 +46,7 @@ pub use crate::grpc::{MetadataService, ResponseFuture, StreamHost, proto};
 pub use crate::origin::reject_foreign_origin;
 pub use crate::request::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS, parse_request};
 pub use crate::response::{BatchResult, ErrorBody, ErrorDetail, RecordBody, SuccessBody, VersionBody};
+pub use crate::slow_calls::{SLOW_CALLS, Slowest};
 
 const PATH_PREFIX: &str = "/v1/";
 const MAX_CALL_ID_BYTES: usize = 64;
@@ -119,9 +123,9 @@ async fn serve_call(
 ) -> Result<EncodedBody, Error> {
     let body_bytes = request_body.len();
     get_budgets().call_memory.check_body_size(&request_body, &connection.retry_filter)?;
-    let (mut call, timeout) = parse_call(&request_body)?;
+    let (mut call, full_timeout) = parse_call(&request_body)?;
     drop(request_body);
-    let mut timeout = connection.compute_remaining_time(timeout)?;
+    let mut timeout = connection.compute_remaining_time(full_timeout)?;
     if let Some(read) = call.find_waiting_read() {
         call = Box::pin(operations::wait_for_change(connection, read.clone(), &mut timeout)).await?;
     }
@@ -133,8 +137,12 @@ async fn serve_call(
         get_budgets().response_budget.check_capacity(connection)?;
     }
     let is_read = call.is_read();
-    let body = execute_call(&connection.client, &connection.caller, call, timeout).await?;
-    Ok(EncodedBody { data: encode_body(body)?, is_read })
+    let label = call.iter_operations().next().and_then(OperationLabel::from_operation);
+    let started_at = read_monotonic_clock();
+    let result = execute_call(&connection.client, &connection.caller, call, timeout).await;
+    let times = [full_timeout.saturating_sub(timeout), read_monotonic_clock() - started_at];
+    SLOW_CALLS.record_call(&connection.caller, &label, times, result.as_ref().err().map(|error| error.code));
+    Ok(EncodedBody { data: encode_body(result?)?, is_read })
 }
 
 fn build_overload_error() -> Error {

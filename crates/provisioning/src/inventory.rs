@@ -68,7 +68,7 @@ impl Inventory {
     pub fn load(path: &Path) -> anyhow::Result<Inventory> {
         let text = fs::read_to_string(path).with_context(|| describe_missing_file(path))?;
         let parse_text = || {
-            let mut inventory: Inventory = toml::from_str(&text)?;
+            let mut inventory: Inventory = zonemeta_server::parse_toml(&text)?;
             inventory.nodes.sort_by_key(|node| node.id);
             inventory.validate().map(|()| inventory)
         };

@@ -6,12 +6,16 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use zonemeta_node::NodeSettings;
 use zonemeta_protocol::{
     ClusterId, Error, MAX_NODE_COUNT, NodeId, NodeInfo, limits, validate_failure_domain,
 };
 use zonemeta_transport::TlsFiles;
 
 const ZONE_COUNT: usize = 3;
+pub const DEFAULT_SLOW_REQUEST_MS: u64 = NodeSettings::DEFAULT_SLOW_REQUEST_THRESHOLD.as_millis() as u64;
+/// Above the longest timeout, so it turns the log off.
+pub const MAX_SLOW_REQUEST_MS: u64 = 3_600_000;
 
 /// An absent optional field takes the default in `docs/operations/configuration.md`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,6 +45,8 @@ pub struct NodeConfig {
     pub min_free_mib: Option<u64>,
     pub outcome_retention_s: Option<u64>,
     pub garbage_grace_period_s: Option<u64>,
+    /// The latency from which a request is logged.
+    pub slow_request_ms: Option<u64>,
     pub tls: Option<TlsConfig>,
     pub testing: Option<TestingConfig>,
     /// This node, and nodes that can admit it. At bootstrap every node has the same list.
@@ -95,6 +101,7 @@ impl NodeConfig {
             min_free_mib: None,
             outcome_retention_s: None,
             garbage_grace_period_s: None,
+            slow_request_ms: None,
             tls: None,
             testing: None,
             nodes,
@@ -105,7 +112,7 @@ impl NodeConfig {
     pub fn load(path: &Path) -> anyhow::Result<NodeConfig> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
         let describe_file = || format!("invalid configuration in {path:?}");
-        let mut config: NodeConfig = toml::from_str(&text).with_context(describe_file)?;
+        let mut config: NodeConfig = parse_toml(&text).with_context(describe_file)?;
         config.validate().with_context(describe_file)?;
         config.resolve_paths(std::path::absolute(path)?.parent().context("the path has no parent")?);
         Ok(config)
@@ -131,6 +138,7 @@ impl NodeConfig {
         validate_option("min_free_mib", self.min_free_mib, 0, 1 << 30)?;
         validate_option("outcome_retention_s", self.outcome_retention_s, 1, 366 * 86_400)?;
         validate_option("garbage_grace_period_s", self.garbage_grace_period_s, 0, 366 * 86_400)?;
+        validate_option("slow_request_ms", self.slow_request_ms, 1, MAX_SLOW_REQUEST_MS)?;
         let zone_rtt_ms = self.get_zone_rtt_ms();
         ensure!((0.0..=1000.0).contains(&zone_rtt_ms), "zone_rtt_ms is {zone_rtt_ms}; expected 0 to 1000");
         Ok(())
@@ -166,6 +174,25 @@ impl NodeConfig {
             *path = directory.join(&path);
         }
     }
+}
+
+/// Like `toml::from_str`. The error names a space that is not ASCII, such as text copied from a web page can have.
+pub fn parse_toml<T: serde::de::DeserializeOwned>(text: &str) -> anyhow::Result<T> {
+    let is_invisible = |character: &char| {
+        !character.is_ascii() && (character.is_whitespace() || matches!(character, '\u{200b}' | '\u{feff}'))
+    };
+    toml::from_str(text).map_err(|error| {
+        let preceding_text = error.span().and_then(|span| text.get(..span.start));
+        let line = preceding_text.and_then(|preceding| text.lines().nth(preceding.matches('\n').count()));
+        let is_syntax_error = text.parse::<toml::Table>().is_err();
+        match line.and_then(|line| line.chars().find(is_invisible)).filter(|_| is_syntax_error) {
+            Some(space) => anyhow::anyhow!(
+                "{error}the line has the invisible character U+{:04X}; expected an ASCII space",
+                u32::from(space)
+            ),
+            None => error.into(),
+        }
+    })
 }
 
 pub fn validate_node_count(node_count: usize) -> anyhow::Result<()> {

@@ -11,6 +11,7 @@ use zonemeta_transport::TlsContext;
 use crate::NodeConfig;
 use crate::monitoring::log_limiter::LogLimiter;
 use crate::monitoring::metrics::Metrics;
+use crate::monitoring::slow_log::SlowRequestLog;
 use crate::proxy::Proxy;
 use crate::threads::inbox::Inbox;
 
@@ -54,6 +55,7 @@ pub(crate) struct Host {
     pub assignment: Arc<WorkerAssignment>,
     /// By worker index.
     pub inboxes: Vec<Inbox>,
+    pub slow_log: Arc<SlowRequestLog>,
 }
 
 impl Host {
@@ -67,6 +69,7 @@ impl Host {
             cluster_id,
             assignment,
             inboxes: (0..worker_count).map(|_| Inbox::new()).collect::<Result<_, _>>()?,
+            slow_log: SlowRequestLog::new(),
             process,
         })
     }

@@ -8,6 +8,7 @@
 //! | `liveness` | Heartbeats over UDP |
 //! | `frontend-N` | HTTP, gRPC, metrics and the node's own client. A proxy runs only these |
 //! | `handshake` | Accepts and dials native connections |
+//! | `slow-requests`, `slow-calls` | Log the slowest of each second |
 //! | main | Recovery and joining |
 
 mod config;
@@ -23,7 +24,10 @@ mod salvage;
 mod system;
 mod threads;
 
-pub use config::{NodeConfig, TestingConfig, TlsConfig, split_address, validate_node_count};
+pub use config::{
+    DEFAULT_SLOW_REQUEST_MS, MAX_SLOW_REQUEST_MS, NodeConfig, TestingConfig, TlsConfig, parse_toml,
+    split_address, validate_node_count,
+};
 pub use lifecycle::startup::run_node;
 pub use proxy::{ProxyConfig, run_proxy};
 pub use salvage::SalvageSource;

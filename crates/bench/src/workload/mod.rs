@@ -202,7 +202,8 @@ impl Workload {
             "workload {} exceeds the limit of {MAX_FILE_BYTES} bytes",
             path.display()
         );
-        toml::from_str(&text).with_context(|| format!("cannot parse workload {}", path.display()))
+        zonemeta_server::parse_toml(&text)
+            .with_context(|| format!("cannot parse workload {}", path.display()))
     }
 
     /// Returns the product of the multipliers of the phases that apply to `group` at `time_s`.

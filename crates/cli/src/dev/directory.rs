@@ -184,7 +184,7 @@ fn update_config(path: &Path, initial_config: &NodeConfig) -> Result<()> {
         return write_atomically(path, &initial_config.to_toml()?);
     }
     // `NodeConfig::load` would make the relative paths absolute.
-    let parse_config = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
+    let parse_config = || zonemeta_server::parse_toml(&fs::read_to_string(path)?);
     let stored_config: NodeConfig = parse_config().with_context(|| format!("cannot load {path:?}"))?;
     let NodeConfig { cluster_id, http_address, nodes, .. } = initial_config.clone();
     let cluster_id = cluster_id.or(stored_config.cluster_id);

@@ -330,6 +330,9 @@ async fn serve_shards_health_and_reflection() {
     );
     let status = call_method!(client.get_status(GetStatusRequest {})).unwrap();
     assert_eq!((status.nodes.len(), status.shards.len()), (3, 49));
+    call_method!(client.get_object(GetObjectRequest { bucket: bucket, key: "key" })).unwrap_err();
+    let hot_keys = call_method!(client.get_hot_keys(GetHotKeysRequest {})).unwrap();
+    assert_eq!((hot_keys.keys[0].bucket.as_ref(), &*hot_keys.keys[0].key), (Some(bucket), "key"));
 
     let mut health = HealthClient::new(channel.clone());
     let mut updates = health.watch(HealthCheckRequest::default()).await.unwrap().into_inner();

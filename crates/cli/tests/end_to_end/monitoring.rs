@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use zonemeta_http::proto::GetObjectRequest;
 use zonemeta_http::proto::metadata_client::MetadataClient;
@@ -184,6 +185,60 @@ fn expose_every_metric_of_the_alert_rules() {
         let metrics = fetch_metrics(&cluster);
         let missing = names.iter().find(|name| !metrics.lines().any(|line| line.starts_with(**name)));
         missing.map_or(Ok(()), |name| Err(format!("{name} is missing from {metrics}")))
+    });
+}
+
+#[test]
+fn end_each_histogram_with_one_infinite_bucket() {
+    let metrics = fetch_metrics(&get_shared_cluster());
+    let bounds = metrics.lines().filter_map(|line| line.strip_prefix("zonemeta_write_seconds_bucket{le=\""));
+    let bounds = Vec::from_iter(bounds.map(|rest| rest.split('"').next().unwrap()));
+    assert_eq!(bounds[bounds.len() - 2..], ["4.194304", "+Inf"]);
+}
+
+#[test]
+fn show_a_hot_key_as_text_while_a_node_is_down() {
+    let mut cluster = DevCluster::start(3);
+    let (client, key) = (cluster.connect_http(0), "<img src=x>\u{1b}[2J\n\u{202e}");
+    let bucket = client.create_bucket();
+    cluster.kill_node(2);
+    let read_key = || (0..20).for_each(|_| _ = client.get_object(&bucket, key));
+    let wait_for_text = |render_text: &dyn Fn() -> String, expected_texts: [&str; 3]| {
+        wait_until(|| {
+            read_key();
+            let text = render_text();
+            if expected_texts.iter().all(|expected| text.contains(expected)) { Ok(()) } else { Err(text) }
+        })
+    };
+    let run_top = || cluster.run_cli(&["admin", "top"]).stdout;
+    wait_for_text(&run_top, [&bucket, r#""<img src=x>\u{1b}[2J\n\u{202e}""#, "are not counted: 3"]);
+    let escaped_key = r">&lt;img src=x&gt;\u{1b}[2J\u{a}\u{202e}</td>";
+    wait_for_text(&|| render_dashboard(&cluster, ""), [&bucket, escaped_key, "without 1 nodes"]);
+}
+
+#[test]
+fn log_a_slow_write_at_its_front_end_and_at_its_leader() {
+    let cluster = DevCluster::start(3);
+    let client = cluster.connect_http(0);
+    let bucket = client.create_bucket();
+    let signal_followers = |signal| cluster.nodes[1..].iter().for_each(|node| send_signal(node.pid, signal));
+    let bucket_field = format!("bucket=\"{bucket}\"");
+    wait_until(|| {
+        let requests =
+            Vec::from_iter((0..32).map(|index| json!({ "bucket": bucket, "key": index.to_string() })));
+        client.call_operation("batch_delete_objects", json!({ "requests": requests })).check_success()?;
+        signal_followers(Signal::STOP);
+        client.call_operation("batch_delete_objects", json!({ "requests": requests, "timeout_ms": 400 }));
+        signal_followers(Signal::CONT);
+        let log = cluster.read_node_log(0);
+        let has_line = |parts: [&str; 4]| {
+            log.lines()
+                .any(|line| line.contains(&bucket_field) && parts.iter().all(|part| line.contains(part)))
+        };
+        let is_logged =
+            has_line(["slow call", "address=127.0.0.1", "operation=\"delete_object\"", "cluster_ms="])
+                && has_line(["slow request", "caller=\"node\"", "shard_id=", "quorum_ms="]);
+        if is_logged { Ok(()) } else { Err(log) }
     });
 }
 

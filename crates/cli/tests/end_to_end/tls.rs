@@ -90,6 +90,10 @@ fn enforce_roles_of_generated_credentials() {
 
     let name = r#"{"bucket": "photos", "key": "key", "timeout_ms": 60000}"#;
     assert_eq!(run_curl("own/read-only", "delete_object", name)["error"]["code"], "permission_denied");
+    assert_eq!(run_curl("own/read-write", "get_hot_keys", "{}")["error"]["code"], "permission_denied");
+    assert_eq!(run_curl("own/administrator", "get_hot_keys", "{}")["window_s"], 10);
+    let refusal = run_cli("own/read-write", "admin top").stderr;
+    assert!(refusal.contains("permission_denied"), "{refusal}");
     assert_eq!(run_curl("own/read-only", "get_object", name)["size"], 7);
     run_command(build_command(PROGRAM).current_dir(&directory).args(["admin", "renew", "own"]))
         .expect_success();

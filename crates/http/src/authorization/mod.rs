@@ -24,7 +24,7 @@ pub struct Caller {
     /// `None` without TLS.
     identity: Option<Identity>,
     /// `None` if the caller is this process.
-    address: Option<IpAddr>,
+    pub(crate) address: Option<IpAddr>,
     /// For a named credential, the highest role that the server passes on.
     role: Role,
     credential: Option<(CredentialName, Arc<CredentialDirectory>)>,

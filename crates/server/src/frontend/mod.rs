@@ -11,6 +11,7 @@ mod node;
 
 use std::net::{IpAddr, TcpListener};
 use std::sync::Arc;
+use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use tokio::runtime::Handle;
@@ -24,6 +25,7 @@ pub(crate) use self::http::{Monitored, close_http_connections, read_tcp_info, re
 pub(crate) use self::node::start_node_frontend;
 use crate::lifecycle::process::{build_runtime, exit_with_error, spawn_thread};
 use crate::monitoring::log_limiter::LogLimiter;
+use crate::monitoring::slow_log::start_slow_call_log;
 use crate::network::connection_limit::{ConnectionLimit, ConnectionPermit};
 use crate::network::listener::{AcceptedSocket, accept_sockets};
 use crate::system::resources::compute_frontend_share;
@@ -41,6 +43,7 @@ pub(crate) struct FrontendSettings {
     pub max_connection_count: usize,
     /// The memory limit of the whole process.
     pub memory_limit_bytes: usize,
+    pub slow_call_threshold: Duration,
     pub http_requests: Counter,
     pub failed_handshakes: Counter,
 }
@@ -78,6 +81,7 @@ impl Frontend {
         let share_bytes = compute_frontend_share(settings.memory_limit_bytes);
         zonemeta_http::initialize_budgets(share_bytes);
         zonemeta_client::initialize_batch_budget(share_bytes);
+        start_slow_call_log(settings.slow_call_threshold)?;
         let start_thread = |index| {
             let runtime = build_runtime()?;
             let mut config = ClientConfig { cancels_abandoned_operations: true, ..settings.client.clone() };

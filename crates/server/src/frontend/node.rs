@@ -24,6 +24,7 @@ pub(crate) fn start_node_frontend(
         thread_count: build_node_settings(&process.config).worker_count,
         max_connection_count: process.max_client_count,
         memory_limit_bytes: read_memory_limit(process.config.memory_mib),
+        slow_call_threshold: build_node_settings(&process.config).slow_request_threshold,
         http_requests: process.metrics.http_requests.clone(),
         failed_handshakes: process.metrics.failed_handshakes.clone(),
     })?;

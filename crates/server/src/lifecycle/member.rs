@@ -67,6 +67,7 @@ pub(crate) fn run_member(
         run_liveness(liveness, socket, &reports, &liveness_host, &liveness_terminator)
     })?;
 
+    host.slow_log.clone().start_thread()?;
     let handshakes = start_handshake_thread()?;
     handshakes.spawn(sample_core_speed(workers[0].get_speed_estimator()));
     let services = WorkerServices {

@@ -76,7 +76,7 @@ impl EncodeMetric for TrafficHistogram {
     fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
         let histogram = (self.1)(&self.0.lock().unwrap());
         let get_bound = |index| LatencyHistogram::get_upper_bound_us(index) as f64 / 1e6;
-        let bounds = (0..histogram.counts.len() - 1).map(get_bound).chain([f64::MAX]);
+        let bounds = (0..histogram.counts.len() - 1).map(get_bound).chain([f64::INFINITY]);
         let buckets: Vec<_> = bounds.zip(histogram.counts).collect();
         encoder.encode_histogram::<NoLabelSet>(
             histogram.sum_us as f64 / 1e6,
@@ -104,6 +104,21 @@ fn register_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &
     metric
 }
 
+pub(crate) fn get_rejection_label(rejection: &Rejection) -> &'static str {
+    match rejection {
+        Rejection::NotLeader { .. } => "not_leader",
+        Rejection::Indeterminate => "indeterminate",
+        Rejection::Overloaded { .. } => "overloaded",
+        Rejection::WrongShard(_) => "wrong_shard",
+        Rejection::BucketFenced => "bucket_fenced",
+        Rejection::BucketDeleted => "bucket_deleted",
+        Rejection::InsufficientStorage => "insufficient_storage",
+        Rejection::QuotaExceeded(_) => "quota_exceeded",
+        Rejection::InvalidArgument(_) => "invalid_argument",
+        Rejection::PermissionDenied(_) => "permission_denied",
+    }
+}
+
 impl Metrics {
     pub fn new() -> Metrics {
         let mut registry = Registry::with_prefix("zonemeta");
@@ -124,7 +139,7 @@ impl Metrics {
         let certificate_expiry = register_metric(
             &mut registry,
             "certificate_expiry_timestamp_seconds",
-            "When the node's certificate expires",
+            "When the first certificate of the node's chain expires",
         );
         let [leaderless_replicas, under_replicated_shards, disk_total_bytes, disk_available_bytes] = [
             ("leaderless_replicas", "Voters that neither hold a lease nor hear from a leader"),
@@ -234,18 +249,7 @@ impl Metrics {
     }
 
     pub fn count_rejections(&self, rejection: &Rejection, request_count: usize) {
-        let reason = match rejection {
-            Rejection::NotLeader { .. } => "not_leader",
-            Rejection::Indeterminate => "indeterminate",
-            Rejection::Overloaded { .. } => "overloaded",
-            Rejection::WrongShard(_) => "wrong_shard",
-            Rejection::BucketFenced => "bucket_fenced",
-            Rejection::BucketDeleted => "bucket_deleted",
-            Rejection::InsufficientStorage => "insufficient_storage",
-            Rejection::QuotaExceeded(_) => "quota_exceeded",
-            Rejection::InvalidArgument(_) => "invalid_argument",
-            Rejection::PermissionDenied(_) => "permission_denied",
-        };
+        let reason = get_rejection_label(rejection);
         self.rejections.get_or_create(&[("reason", reason)]).inc_by(request_count as u64);
     }
 

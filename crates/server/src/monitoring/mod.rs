@@ -4,3 +4,4 @@ pub(crate) mod clock_error;
 pub(crate) mod health;
 pub(crate) mod log_limiter;
 pub(crate) mod metrics;
+pub(crate) mod slow_log;

@@ -14,6 +14,7 @@ use zonemeta_protocol::{
 use zonemeta_transport::{FrameSocket, Poller, SocketEvent, TransportError, encode_frame};
 
 use crate::host::Host;
+use crate::monitoring::slow_log::CallerRegistration;
 use crate::network::frame_batch::{RequestBatch, RequestOrigin, ResponseBatch, is_large_read};
 use crate::network::handshakes::ClientPermit;
 use crate::network::socket_set::{Entry, SocketSet};
@@ -42,6 +43,7 @@ pub(crate) const OVERLOADED: Rejection = Rejection::Overloaded { retry_after_ms:
 
 struct ClientState {
     permit: ClientPermit,
+    _registration: CallerRegistration,
     unanswered_count: usize,
     /// The first read since the last write.
     read_at: Option<MonotonicTime>,
@@ -103,6 +105,11 @@ impl ClientConnections {
     pub fn add_socket(&mut self, poller: &Poller, socket: FrameSocket, permit: ClientPermit) {
         let pacer = WritePacer::default();
         let state = ClientState {
+            _registration: self.router.host.slow_log.register_caller(
+                ConnectionId(self.next_token),
+                &socket,
+                &permit,
+            ),
             permit,
             unanswered_count: 0,
             read_at: None,

@@ -39,6 +39,7 @@ pub struct ProxyConfig {
     /// Where `/health` and `/health/live` also listen, without TLS.
     pub health_address: Option<String>,
     pub thread_count: usize,
+    pub slow_call_threshold: Duration,
 }
 
 /// A node has one too, for callers with named credentials.
@@ -59,7 +60,14 @@ pub(crate) struct Proxy {
 
 /// Runs a proxy in this process, and returns only if `config` is unusable. Call it outside any tokio runtime.
 pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
-    let ProxyConfig { mut client, listen_address, http_address, health_address, thread_count } = config;
+    let ProxyConfig {
+        mut client,
+        listen_address,
+        http_address,
+        health_address,
+        thread_count,
+        slow_call_threshold,
+    } = config;
     if let Some(identity) = client.tls.as_ref().map(|tls| tls.get_identity()) {
         ensure!(
             matches!(identity, Identity::Proxy(_)),
@@ -83,7 +91,7 @@ pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
 
     client.cluster_id = client.resolve_cluster_id();
     let cluster_id = client.cluster_id.get_or_insert_default().clone();
-    let proxy = Proxy::start_threads(client.clone(), cluster_id, thread_count)?;
+    let proxy = Proxy::start_threads(client.clone(), cluster_id, thread_count, slow_call_threshold)?;
     let draining_proxy = proxy.clone();
     install_handlers(async move {
         draining_proxy.start_draining();
@@ -114,12 +122,14 @@ impl Proxy {
         client: ClientConfig,
         cluster_id: Arc<OnceLock<ClusterId>>,
         thread_count: usize,
+        slow_call_threshold: Duration,
     ) -> anyhow::Result<Arc<Proxy>> {
         let frontend = Frontend::start_threads(FrontendSettings {
             client,
             thread_count,
             max_connection_count: raise_descriptor_limit(),
             memory_limit_bytes: read_memory_limit(None),
+            slow_call_threshold,
             http_requests: Counter::default(),
             failed_handshakes: Counter::default(),
         })?;

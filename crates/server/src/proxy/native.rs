@@ -8,8 +8,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use tokio::sync::Semaphore;
-use zonemeta_client::{Client, ForwardedRequest, Forwarder, Options, PROXY_REFUSAL, ReplySink};
-use zonemeta_http::{Caller, Execution, MAX_TIMEOUT_MS};
+use zonemeta_client::{
+    Client, ForwardedRequest, Forwarder, OperationLabel, Options, PROXY_REFUSAL, ReplySink, find_proxy_error,
+};
+use zonemeta_http::{Caller, Execution, MAX_TIMEOUT_MS, SLOW_CALLS};
 use zonemeta_protocol::codec::Positional;
 use zonemeta_protocol::{
     EncodedOperation, Error, ErrorCode, Hello, Output, ProxyRouting, Rejection, Reply, Request, RequestBody,
@@ -47,11 +49,21 @@ struct ResponseQueue {
     sender: FrameSender,
     proxy: Arc<Proxy>,
     reads_tagged_messages: bool,
+    /// For the log of slow calls.
+    caller: Arc<Caller>,
 }
 
 impl ResponseQueue {
     #[inline]
-    fn send_result(&self, id: u64, is_read: bool, service_time: Duration, reply: Reply) {
+    fn send_result(
+        &self,
+        id: u64,
+        is_read: bool,
+        label: &Option<OperationLabel>,
+        service_time: Duration,
+        reply: Reply,
+    ) {
+        SLOW_CALLS.record_call(&self.caller, label, [Duration::ZERO, service_time], find_proxy_error(&reply));
         let mut response = build_response(id, Ok(reply));
         response.service_time_ms = service_time.as_millis().try_into().unwrap_or(u16::MAX);
         if self.send_response(&response).is_err() {
@@ -125,8 +137,9 @@ impl Proxy {
         let connection = CallerConnection {
             proxy: self.clone(),
             client,
-            caller,
+            caller: caller.clone(),
             responses: Arc::new(ResponseQueue {
+                caller,
                 sender: responses,
                 proxy: self,
                 reads_tagged_messages: stream.remote_hello.reads_tagged_messages(),
@@ -227,8 +240,15 @@ impl CallerConnection {
         let (caller, client, responses) = (self.caller.clone(), self.client.clone(), self.responses.clone());
         tokio::spawn(async move {
             let (is_read, started_at) = (operation.is_read(), Instant::now());
+            let label = OperationLabel::from_operation(&operation);
             let result = caller.execute_limited_operation(&client, operation, options).await;
-            responses.send_result(id, is_read, started_at.elapsed(), Reply::Executed(Box::new(result)));
+            responses.send_result(
+                id,
+                is_read,
+                &label,
+                started_at.elapsed(),
+                Reply::Executed(Box::new(result)),
+            );
             drop(permit);
         });
         Ok(())
@@ -253,7 +273,7 @@ impl ReplySink for ResponseQueue {
         if !self.proxy.has_served_request.load(Ordering::Relaxed) && is_from_shard(&reply) {
             self.proxy.has_served_request.store(true, Ordering::Relaxed);
         }
-        self.send_result(request.id, request.is_read, service_time, reply);
+        self.send_result(request.id, request.is_read, &request.label, service_time, reply);
     }
 }
 

@@ -77,6 +77,8 @@ pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
         config.garbage_grace_period_s.map_or(settings.garbage_grace_period, Duration::from_secs);
     settings.outcome_retention =
         config.outcome_retention_s.map_or(settings.outcome_retention, Duration::from_secs);
+    settings.slow_request_threshold =
+        config.slow_request_ms.map_or(settings.slow_request_threshold, Duration::from_millis);
     limit_memory(&mut settings, compute_usable_memory(config));
     settings
 }
@@ -163,16 +165,16 @@ pub(crate) fn read_memory_limit(memory_mib: Option<usize>) -> usize {
 fn read_cgroup_limit(root: &Path, memberships: &str) -> Option<u64> {
     let read_limit = |line: &str| {
         let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
-        let (mount, file_name) = match controllers {
-            "" => (root.to_owned(), "memory.max"),
-            "memory" => (root.join("memory"), "memory.limit_in_bytes"),
+        let (mount, file_names): (_, &[_]) = match controllers {
+            // Above `memory.high` the kernel throttles the process.
+            "" => (root.to_owned(), &["memory.max", "memory.high"]),
+            "memory" => (root.join("memory"), &["memory.limit_in_bytes"]),
             _ => return None,
         };
         Path::new(path.trim_start_matches('/'))
             .ancestors()
-            .filter_map(|group| {
-                std::fs::read_to_string(mount.join(group).join(file_name)).ok()?.trim().parse().ok()
-            })
+            .flat_map(|group| file_names.iter().map(move |file_name| group.join(file_name)))
+            .filter_map(|file| std::fs::read_to_string(mount.join(file)).ok()?.trim().parse().ok())
             .min()
     };
     memberships.lines().filter_map(read_limit).min()
@@ -280,6 +282,8 @@ mod tests {
         for (path, limit) in [
             ("a/b/memory.max", "max\n"),
             ("a/memory.max", "4096\n"),
+            ("a/memory.high", "max\n"),
+            ("a/d/memory.high", "2048\n"),
             ("memory/c/memory.limit_in_bytes", "512\n"),
         ] {
             let path = root.path().join(path);
@@ -288,6 +292,7 @@ mod tests {
         }
         assert_eq!(read_cgroup_limit(root.path(), "0::/a/b\n"), Some(4096));
         assert_eq!(read_cgroup_limit(root.path(), "5:cpu:/a\n4:memory:/c\n0::/\n"), Some(512));
+        assert_eq!(read_cgroup_limit(root.path(), "0::/a/d\n"), Some(2048));
         assert_eq!(read_cgroup_limit(root.path(), "0::/\n"), None);
     }
 }

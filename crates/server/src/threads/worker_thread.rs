@@ -89,6 +89,10 @@ impl WorkerDriver {
             self.worker.collect_effects(read_clocks(), &mut effects)?;
             self.services.host.inboxes[self.worker_index]
                 .publish_admission_filter(self.worker.get_admission_filter());
+            // Its caller may disconnect once it has the response.
+            if let Some(requests) = self.worker.take_slow_requests() {
+                self.services.host.slow_log.record_requests(requests);
+            }
             self.dispatch_effects(&mut effects);
         }
     }
@@ -138,6 +142,7 @@ impl WorkerDriver {
                 metrics.record_worker(worker_index, self.worker.get_statistics());
                 if worker_index == 0 {
                     self.worker.set_node_traffic(metrics.get_traffic());
+                    self.services.host.slow_log.answer_name_query(&self.worker);
                 }
                 self.worker.record_runnable_time(read_monotonic_clock(), self.runnable_clock.read_time());
                 self.event_loop.clients.set_max_delay(self.worker.get_request_interval_ms());

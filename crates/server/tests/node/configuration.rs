@@ -28,6 +28,8 @@ fn resolve_paths_against_the_file_and_name_each_invalid_value() {
     assert_eq!(load_config(VALID_CONFIG).unwrap().data_directory, directory.path().join("data"));
     for (original, replacement, expected) in [
         ("\nid = 1", "\nid = 4", "id is 4"),
+        ("\nid = 1", "\nid =\u{a0}1", "U+00A0; expected an ASCII space"),
+        ("\nid = 1", "\nid = 1\nslow_request_ms = 0", "slow_request_ms is 0; expected 1 to"),
         ("\nid = 1", "\nid = 1\nworkers = 1", "unknown field `workers`"),
         ("\nid = 1", "\nid = 1\nworker_count = 0", "worker_count is 0; expected 1 to 256"),
         ("\nid = 1", "\nid = 1\ntesting.zone_rtt_ms = nan", "zone_rtt_ms is NaN"),
