@@ -234,7 +234,7 @@ impl EffectBuffer {
         Some(Caller {
             connection,
             request_id,
-            kind: RequestKind::from_request(&arrival.request),
+            kind: RequestKind::from_request(flow, &arrival.request),
             times: RequestTimes::new(arrival.received_at, now),
             charge,
             is_mutation,

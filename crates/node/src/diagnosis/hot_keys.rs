@@ -76,7 +76,7 @@ impl RequestSampler {
 
     #[inline]
     pub fn record_request(&mut self, now: MonotonicTime, flow: Flow, request: &ShardRequest) {
-        let Some(kind) = RequestKind::from_request(request) else { return };
+        let Some(kind) = RequestKind::from_request(flow, request) else { return };
         let reservoir = RequestSampler::select_reservoir(&mut self.reservoirs, now);
         reservoir.request_count += 1;
         if reservoir.samples.len() < SAMPLES_PER_SECOND {
@@ -210,10 +210,12 @@ mod tests {
     #[test]
     fn count_light_traffic_exactly_until_it_leaves_the_window() {
         let mut sampler = RequestSampler::new();
+        record_get(&mut sampler, convert_ms(5100), 0, "ping");
         record_get(&mut sampler, convert_ms(5100), 1, "key");
         sampler.record_rejections(convert_ms(5100), BucketId(2), 7);
         let hot_keys = sampler.estimate_hot_keys(convert_ms(15_000), NodeId(1));
         assert_eq!((hot_keys.keys[0].read_count, hot_keys.buckets[0].rejection_count), (1, 7));
+        assert_eq!((hot_keys.keys.len(), hot_keys.buckets.len()), (1, 2));
         let hot_keys = sampler.estimate_hot_keys(convert_ms(16_000), NodeId(1));
         assert_eq!((hot_keys.keys, hot_keys.buckets), (vec![], vec![]));
     }

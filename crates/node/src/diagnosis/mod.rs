@@ -3,7 +3,7 @@
 mod hot_keys;
 mod slow_requests;
 
-use zonemeta_protocol::ShardRequest;
+use zonemeta_protocol::{BucketId, Flow, ShardRequest};
 
 pub(crate) use self::hot_keys::RequestSampler;
 pub(crate) use self::slow_requests::{RequestTimes, SlowRequestTracker};
@@ -18,10 +18,11 @@ pub enum RequestKind {
 }
 
 impl RequestKind {
-    /// Returns `None` for control traffic, and for bulk scans and the change feed, which span buckets and are paced.
+    /// Returns `None` for control traffic and pings, and for bulk scans and the change feed, which span buckets and are paced.
     #[inline]
-    pub(crate) fn from_request(request: &ShardRequest) -> Option<RequestKind> {
+    pub(crate) fn from_request(flow: Flow, request: &ShardRequest) -> Option<RequestKind> {
         match request {
+            _ if flow.bucket_id == BucketId(0) => None,
             ShardRequest::Get { .. } | ShardRequest::Query { .. } => Some(RequestKind::Read),
             ShardRequest::Write(_)
             | ShardRequest::GetOutcome { .. }
