@@ -13,8 +13,7 @@ const FILE_NAME: &str = "reserve";
 /// An idle worker logs this much in an hour.
 const MAX_RESERVE_BYTES: u64 = 16 << 20;
 const DISK_SIZE_DIVISOR: u64 = 32;
-/// btrfs frees an extent only as a whole, and makes one for each `fallocate`.
-const EXTENT_BYTES: u64 = 16 << 10;
+const BTRFS_MAGIC: u32 = 0x9123_683E;
 /// The file is created only if this multiple of its size is free, so a start on a nearly full disk does not fill it.
 const MIN_FREE_FACTOR: u64 = 4;
 
@@ -25,11 +24,17 @@ fn compute_reserve_bytes(space: DiskSpace) -> u64 {
 pub(crate) fn create_reserve_file(directory: &Path) -> io::Result<()> {
     let space = OsFileSystem.get_space(directory)?;
     if space.available_bytes >= MIN_FREE_FACTOR * compute_reserve_bytes(space) {
-        // The file of release 0.3.0 is one extent, so it is replaced.
-        let file = std::fs::File::create(directory.join(FILE_NAME))?;
+        let file = std::fs::File::options().append(true).create(true).open(directory.join(FILE_NAME))?;
+        let size_bytes = compute_reserve_bytes(space);
+        let mut extent_bytes = size_bytes.max(1);
+        // btrfs frees an extent only as a whole, and makes one for each `fallocate`. Release 0.3.0 has made only one.
+        if rustix::fs::fstatfs(&file)?.f_type as u32 == BTRFS_MAGIC {
+            file.set_len(0)?;
+            extent_bytes = BLOCK_BYTES as u64;
+        }
         // A file system without `fallocate` has no reserve.
-        _ = (0..compute_reserve_bytes(space)).step_by(EXTENT_BYTES as usize).try_for_each(|offset| {
-            rustix::fs::fallocate(&file, FallocateFlags::empty(), offset, EXTENT_BYTES)
+        _ = (0..size_bytes).step_by(extent_bytes as usize).try_for_each(|offset| {
+            rustix::fs::fallocate(&file, FallocateFlags::empty(), offset, extent_bytes)
         });
     }
     Ok(())
