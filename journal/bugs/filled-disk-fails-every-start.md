@@ -32,3 +32,16 @@ A write buffer holds up to 72 MiB, so it helps only a node with few writes. It a
 them. It was discarded. A start cannot omit its writes, because the node must store its incarnation before it announces it.
 
 **Test.** `known_issue_fail_to_start_without_any_free_space`.
+
+## btrfs
+
+btrfs frees an extent only when no part of it is referenced, so truncating the file freed nothing, and the first shortage consumed all of it. Several files were not needed:
+each `fallocate` makes an extent. Three nodes ran on btrfs disks of 310 MiB, which another process kept full.
+
+| Extents | Result |
+|---|---|
+| One | All nodes had exited after 10 s |
+| 16 KiB | Reads were served for the 60 s of the run, and the reserve shrank by 18 KB/s |
+| 4 KiB | Likewise, by 7 to 10 KB/s. Chosen, for btrfs only |
+
+**Test.** `free_part_of_the_reserve_on_btrfs`.
