@@ -56,7 +56,7 @@ impl SlowRequestLog {
         permit: &ClientPermit,
     ) -> CallerRegistration {
         if let Ok(address) = socket.get_remote_address() {
-            let identity = permit.audited_caller.as_ref().map(|caller| caller.0);
+            let identity = permit.audit.as_ref().map(|audit| audit.identity);
             self.callers.lock().unwrap().insert(connection, (identity, address.ip()));
         }
         CallerRegistration(self.clone(), connection)

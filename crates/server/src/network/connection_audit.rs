@@ -10,7 +10,7 @@ use zonemeta_transport::Identity;
 const REPETITION_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct ConnectionAudit {
-    identity: Identity,
+    pub identity: Identity,
     address: IpAddr,
     last_line: Option<(MonotonicTime, AuditEntry)>,
 }
