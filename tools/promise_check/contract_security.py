@@ -184,6 +184,9 @@ class SecurityProber(Assertions):
             listing = await self.send_request("administrator", "list_partitions", scope | {"max_count": 1})
             for operation in ("scan_objects", "read_changes", "list_garbage"):
                 await self.expect_code(TENANT, operation, {"partition": listing["partitions"][0]}, "permission_denied")
+        # A thread's map gets the split only from a request to that range.
+        for _ in self.http_addresses * 8:
+            await self.expect_code(TENANT, "list_objects", {"bucket": "tenant"}, "")
         for _ in self.http_addresses:
             listing = await self.send_request(TENANT, "list_partitions", {"bucket": "tenant", "max_count": 1000})
             contents = (base64.urlsafe_b64decode(partition + "==") for partition in listing["partitions"])
