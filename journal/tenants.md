@@ -48,4 +48,4 @@ Six TLS nodes and one proxy on two cores of a busy machine, with open HTTP conne
 | Two voters of the controller are paused for 13 s | `retry_later` from 9.2 s on with the default timeout. No failure with 600 s, or with a role's certificate |
 | A proxy of 0.3.0 | Refuses the handshake on both ports |
 
-The first audit log had 11 lines for one split and over 60 for one bootstrap, because clients poll them. Equal requests of a connection now share a line for a second.
+The first audit log had 11 lines for one split and over 60 for one bootstrap, because clients poll them. Equal requests of a connection now share a line for a second, which leaves one for the split. A bootstrap opens a connection for each poll, and keeps its lines.

@@ -95,9 +95,10 @@ impl CredentialDirectory {
                 _ => {}
             }
             self.attempted_at.send_replace(started_at);
-            tokio::time::sleep(MIN_SYNC_INTERVAL).await;
             let interval = if has_failed { SYNC_INTERVAL / 4 } else { SYNC_INTERVAL };
-            _ = tokio::time::timeout(interval, self.sync_request.notified()).await;
+            tokio::time::sleep(MIN_SYNC_INTERVAL).await;
+            let remaining_time = interval.saturating_sub(read_monotonic_clock() - started_at);
+            _ = tokio::time::timeout(remaining_time, self.sync_request.notified()).await;
         }
     }
 
