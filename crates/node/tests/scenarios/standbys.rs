@@ -494,8 +494,10 @@ fn move_standby_off_decommissioning_node_only_if_its_zone_has_another() {
     let spare = cluster.add_node(follower);
     announce_decommission(&mut cluster);
     wait_for_standbys(&mut cluster, vec![other, spare]);
-    [decommissioning, leader].into_iter().for_each(|node_id| cluster[node_id].power_off());
-    assert_writable_within(&mut cluster, 2 * SECOND, 2);
+    cluster[decommissioning].power_off();
+    assert_writable_within(&mut cluster, SECOND, 2);
+    cluster[leader].power_off();
+    assert_writable_within(&mut cluster, 2 * SECOND, 3);
 }
 
 /// The zone has no other node for it, so a replacement would leave the shard without standbys.
