@@ -34,6 +34,8 @@ pub(crate) struct NetworkHealth {
     has_loss: bool,
     shared_loss_until: MonotonicTime,
     delayed_since: Option<MonotonicTime>,
+    /// Since when `local_delay` has exceeded half of [`CONGESTED_DELAY`].
+    queued_since: Option<MonotonicTime>,
 }
 
 impl NetworkHealth {
@@ -73,8 +75,11 @@ impl NetworkHealth {
     }
 
     pub fn update_congestion(&mut self, now: MonotonicTime, peers: &[PeerView]) {
-        let live_peers = || peers.iter().filter(|peer| peer.is_live);
+        // A link that is newer than the queue has taken it for its base round trip, and would hide it.
+        let queued_since = self.queued_since.unwrap_or(now);
+        let live_peers = || peers.iter().filter(|peer| peer.is_live && peer.added_at <= queued_since);
         self.local_delay = live_peers().map(|peer| peer.queueing_delay).min().unwrap_or_default();
+        self.queued_since = (self.local_delay > CONGESTED_DELAY / 2).then_some(queued_since);
         let faster_count =
             live_peers().filter(|peer| peer.local_delay < self.local_delay / CONGESTED_DELAY_FACTOR).count();
         let is_delayed = self.local_delay > CONGESTED_DELAY
@@ -96,6 +101,25 @@ mod tests {
                 NetworkHealth { local_delay: Duration::from_millis(local_ms), ..NetworkHealth::default() };
             assert_eq!(health.compute_heartbeat_interval().as_millis(), expected_ms);
         }
+    }
+
+    #[test]
+    fn keep_local_delay_when_a_peer_is_added_behind_the_queue() {
+        let build_time = |time_s| MonotonicTime::default() + Duration::from_secs(time_s);
+        let build_peer = |added_s, delay_ms| PeerView {
+            is_live: true,
+            added_at: build_time(added_s),
+            queueing_delay: Duration::from_millis(delay_ms),
+            ..PeerView::default()
+        };
+        let mut health = NetworkHealth::default();
+        health.update_congestion(build_time(1), &[build_peer(0, 300)]);
+        health.update_congestion(build_time(3), &[build_peer(0, 300), build_peer(2, 0)]);
+        assert_eq!(health.local_delay, Duration::from_millis(300));
+        // The new peer counts once the queue has drained.
+        health.update_congestion(build_time(4), &[build_peer(0, 0), build_peer(2, 0)]);
+        health.update_congestion(build_time(5), &[build_peer(0, 300), build_peer(2, 0)]);
+        assert_eq!(health.local_delay, Duration::ZERO);
     }
 
     #[test]

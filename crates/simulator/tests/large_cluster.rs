@@ -228,3 +228,15 @@ fn lose_at_most_the_share_of_one_slow_machine_in_21() {
         );
     }
 }
+
+/// Neighbouring slow machines congest each other's followers, so none of them is reported as congested.
+#[test]
+fn keep_serving_through_a_zone_cut_when_a_quarter_of_the_machines_become_slow() {
+    let report = run_with_flags(
+        "--nodes 18 --clients 180 --application-retries --before-s 3 --cut-s 7 --after-s 4 --slow-percent 25 --sudden-slowdown",
+    );
+    assert!(report.writable_after.is_some(), "a shard accepted no write");
+    let [during_cut, after_return] =
+        [7..10, 12..14].map(|seconds| compute_success_ratio(&report.seconds[seconds]));
+    assert!(during_cut > 0.8 && after_return > 0.98, "during_cut={during_cut}, after_return={after_return}");
+}

@@ -27,8 +27,8 @@ impl Router {
     fn shed_for_congested_node(&mut self, key: CallKey) -> bool {
         let call = &self.calls[key];
         let is_shed = |peer: &&Peer| {
-            peer.pending_relay_count > 0
-                && self.get_time() < peer.congested_until
+            let is_reported = peer.pending_relay_count > 0 && self.get_time() < peer.congested_until;
+            (is_reported || peer.pause.is_active(self.get_time()))
                 && call.can_fail_at_once()
                 && call.options.get_request_timeout() < LONG_TIMEOUT
         };

@@ -6,6 +6,7 @@ use zonemeta_protocol::{Error, MonotonicTime, NodeInfo};
 
 use crate::effects::{ConnectionId, Disconnect};
 use crate::flow::delay::RecentDelay;
+use crate::flow::pause::Pause;
 use crate::keys::RouteKey;
 use crate::timer_wheel::TimerKey;
 
@@ -65,6 +66,7 @@ pub(super) struct Peer {
     pub pending_relay_count: u32,
     /// Until then, a report of congestion is recent enough to reject calls.
     pub congested_until: MonotonicTime,
+    pub pause: Pause,
     pub timer: Option<(TimerKey, MonotonicTime)>,
     /// The routes that wait for the next answer or failure.
     pub waiters: Vec<RouteKey>,

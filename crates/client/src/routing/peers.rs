@@ -138,6 +138,7 @@ impl Peers {
     /// Each call needs a later call of [`Peers::release_request`].
     pub fn send_request(&mut self, core_context: &mut CoreContext, index: PeerIndex, request: Request) {
         self[index].outstanding_count += 1;
+        self[index].pause.record_request(core_context.now.monotonic);
         self.transmit_request(core_context, index, request);
     }
 
@@ -281,6 +282,10 @@ impl Peers {
             1
         };
         let sample = Delays { latency, round_trip, queueing_delay: weight * queueing_delay };
+        if !self.are_proxies {
+            let delay = if has_handshake { Duration::ZERO } else { queueing_delay };
+            self[index].pause.record_answer(now, delay, core_context.window.estimator.shared_delay, interval);
+        }
         // A handshake mostly waits for processors, and has its own limit. Only a very slow one shows a queue.
         if has_handshake && queueing_delay < HANDSHAKE_ROUND_TRIP_COUNT * (distance + 2 * TARGET_DELAY) {
             core_context.window.silence.record_answer(sent_at, latency);

@@ -36,13 +36,15 @@ impl Router {
         if call.relaying_peer.is_some_and(|previous| !self.peers.is_suspect(previous)) {
             return call.relaying_peer;
         }
-        let route_key = call.route_key;
-        let remaining_count = self.peers[peer].pending_relay_count.checked_sub(1)?;
+        let (now, route_key, state) = (self.get_time(), call.route_key, &self.peers[peer]);
+        let remaining_count =
+            state.pending_relay_count.checked_sub(1).or(state.pause.is_active(now).then_some(0))?;
         let route = self.routes.find_route(route_key).filter(|_| matches!(route_key, RouteKey::Shard(_)))?;
         self.peers[peer].pending_relay_count = remaining_count;
         let members = route.members.iter().copied().filter(|&member| {
             member != peer
-                && self.peers[member].congested_until <= self.core_context.now.monotonic
+                && self.peers[member].congested_until <= now
+                && !self.peers[member].pause.is_active(now)
                 && !self.peers.is_suspect(member)
         });
         // The other zone may have failed without this client's knowledge.
