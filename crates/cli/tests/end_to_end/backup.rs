@@ -235,6 +235,7 @@ fn restore_a_collected_version_only_on_request() {
         let output = import_text(&cluster, &text, "");
         assert!(output.stderr.contains("Refused line 2"), "{output:?}");
         output.expect_failure(4, "--restore-deleted");
+        output.expect_failure(4, "after many deletes in its stripe");
         client.get_object(&bucket, "key").expect_error(404, "no_such_key");
         client.call_operation("delete_bucket", json!({"bucket": bucket})).expect_success();
     }
@@ -513,4 +514,11 @@ fn export_and_import_a_bucket_whose_versioning_is_turned_on_meanwhile() {
     }
     let copy = run_line(&cluster, &format!("export - --bucket {target}")).expect_success();
     assert!(list_object_lines(&copy) == list_object_lines(&renamed));
+}
+
+#[test]
+fn name_a_time_before_1970() {
+    let text = format_object("photos", "key", 1).replace("2020-", "1969-");
+    let output = import_text(&crate::cluster::get_shared_cluster(), text, "");
+    output.expect_failure(1, "the time is 1969-02-03T04:05:06.789Z; expected 1970 or later");
 }
