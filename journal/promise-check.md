@@ -366,3 +366,64 @@ The [runs on separate machines](soak.md#second-failures-on-separate-machines) me
 | The simulator's reconstruction check | Only under a shard's latest voters | Needed. It now also covers stopped nodes, and that every commit spans two zones |
 | The simulator's expected I/O errors; the manifest, relay and inbox tests; `recovery.toml` | | Changed for a stated reason |
 | `crates/checker`, the seeds, and the timeouts of the scenario tests | None | |
+
+## The sixth check
+
+It covers release 0.4.0. The earlier lists still apply, and every earlier check still runs. A model that wrote none of the system compiled this list from the brief and `docs/`.
+
+| Promise | Source | How it is checked |
+|---|---|---|
+| Each committed change is in the feed once, in order per key, with its record | Guarantee 12 | The reference model derives each key's changes. Three consumers during the faults, and two new ones after them, must read exactly those |
+| No change follows a `resolved_time` that covers it; a cursor can be read again | `change-feed.md` | Every page; a tenth of the pages are discarded |
+| Every gap is `cursor_expired`, and only its listed causes make one | The same | Only a full disk excuses one. A variant had a retention of 4 s and consumers that slept for up to 14 s |
+| `committed_at` is as exact as the clocks | `backup.md` | Within 1 s of its write |
+| A scan returns each lasting version and part once; a filter reports each lasting reference | Guarantee 11 | The model's states before and after each scan |
+| Partitions stay complete across splits and moves | `partitions.md` | Consumers and collectors keep their first partitions for the whole run |
+| Nothing that is released during a hold is listed | Guarantee 8 | All garbage listings during each backup |
+| A restore gives each key its state at `--as-of`, with its last locations | Guarantee 16 | Into an empty cluster, against the model's changes with the feed's times. In the source, against a scan |
+| Either command continues when it is repeated | `backup.md` | The first attempt of each is killed, the source has faults, and the target loses a zone |
+| Nothing expires early, after its replacement or by a paused rule; each expiry has its change | Guarantee 13 | Records are replaced at the time of their expiry, and polled by version |
+| Usage equals a full scan | Guarantee 14 | Whole buckets and prefixes against the model, between groups of writes |
+| A quota rejects within 5 s, never below its limit, and never a delete; a raised limit applies at once | Guarantee 15 | New buckets are filled. The 5 s are required only after the faults |
+| After `update_bucket`, every write keeps its predecessor | `object-model.md` | Puts through all nodes during the update |
+| `if_revision`, `if_latest_version` and `update_metadata` are linearizable | The same | In the model's concurrent rounds, with replays and lookups |
+| A streamed call behaves like a unary one; an unanswered one was not executed if the status has a code | `grpc.md` | 30% of the calls, in the same history. Such a status counts as `retry_later` |
+| Reads that miss the cache, and resume, are right | `engine.md` | 128 MiB per node, tables of up to 400 MB with direct reads, and the tables dropped from the page cache twice a second. The ring's `fdinfo` showed its use |
+| The client's window rejects only calls that it never executes | `flow-control.md` | Every HTTP and gRPC call passes through that client, also in the network scenarios |
+| A tenant reaches and learns nothing of other buckets; a revocation applies within 10 s | `tenants.md` | Each operation on another bucket; gets at a paused and at a restarted node |
+
+Not checked on real processes: wrong clocks, backups to S3, a backup of a bucket that is deleted meanwhile, `find_volume_references`, the expiry of holds and uploads,
+`max_bytes`, and the Go and Python clients. The simulator and the end-to-end tests have those.
+
+### Findings of the sixth check
+
+No run had a wrong answer or a lost write.
+
+| Finding | Resolution |
+|---|---|
+| On nodes of 128 MiB, `get_status` got `retry_later` throughout a wait of 21 s, so it named no awaited node. Listings of the unavailable shards held all memory for calls. The proxy's share of 64 MiB for one bucket was full too | Fixed in `52490694`: one status at a time is exempt. The same scenario then passed three times |
+| The partitions of a tenant's bucket held the keys at which other buckets' shards were split. Found by reading, by asking which values in a response come from the shard map | Fixed in `de30483f`. The first two probes passed on the faulty build: keys are stored with each byte shifted, and the node's map lacked the split |
+| The table of HTTP errors lacked `cursor_expired` | Added |
+
+**Wrong guesses:** that waiting feed consumers would starve other calls in the same way; they reserve 256 KiB each, and 40 changed nothing. And that 128 MiB alone would make reads
+miss: the page cache served all of them, and the ring had no submission.
+
+Three runs on `cb2f6dbd` reported a violation:
+
+| Run | Violation | Cause |
+|---|---|---|
+| 3 nodes of 128 MiB | 70 `availability` | The first finding |
+| The same, with evictions | A decommission exceeded 300 s | The machine's disk had under 5% free. `admin plan` named that for every shard |
+| 9 nodes, half of the scenarios | Not every shard had an extra copy after 120 s | The run's splits had made 653 shards, and the planner added 5 copies per second throughout. The limit stays; shorter slices have fewer shards |
+
+### Reviews for 0.4.0
+
+| Change | Assessment |
+|---|---|
+| `174425bc`, `1ede3fb8`, `9867e8f9`, `97b532ad` | Correct by reading |
+| `RequestJob::try_read` ignores the snapshot | Safe: only a job with pending block reads is resumed, and one with a snapshot never has any. A split drops the shard's jobs |
+| `80c8febc`, the checker's matching of deletes to changes | As strict: an accepted history still has a verified assignment |
+| `77a7d952`, the lifecycle clock | Correct: a snapshot, a tail and a split each create a new replica, so the receipt time never precedes the state. The simulator's final wait is weaker, because it trusts the leaders' own lag. A scenario test covers the failover |
+| `c3ecefea`, a wiped standby's answer | Correct: the standby already gave that answer with its disk, or at an equal generation |
+| `316aad08`, named credentials | The second finding. Altered partitions, tokens, cursors and garbage IDs reach no other bucket |
+| The error rules of the Go and asyncio clients | Correct by reading |
