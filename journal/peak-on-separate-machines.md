@@ -74,3 +74,8 @@ Commit `9867e8f`: 75 nodes of 4 cores, and 75 proxies of 2 cores. Zone a was cut
 
 With the slowest 2 to 5% of the machines left out, `689015e` had 99.85% of creates and an outage of 2.4 s on 300 cores, and `8f52854` had 99.9997% and 1.3 s at 504,000 operations/s on 600 nodes
 ([the runs](large-clusters.md#fourth-round)). No run has compared the commits on the same machines.
+
+## Release 0.4.0
+
+Two questions remain that one machine cannot answer. Does the [pause for congested nodes](congested-regions.md) help on real TCP and real slow machines? The loads alternate between the clients with and without it, on the
+same cluster. And what do the two targets give on the released code?
