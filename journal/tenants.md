@@ -49,3 +49,7 @@ Six TLS nodes and one proxy on two cores of a busy machine, with open HTTP conne
 | A proxy of 0.3.0 | Refuses the handshake on both ports |
 
 The first audit log had 11 lines for one split and over 60 for one bootstrap, because clients poll them. Equal requests of a connection now share a line for a second, which leaves one for the split. A bootstrap opens a connection for each poll, and keeps its lines.
+
+The independent check found a leak that I had missed, because I had examined only requests: `list_partitions` cut at the starts of shards, which can be split keys of another tenant. It now cuts at the bucket's own positions.
+
+The cost for certificates with a role is not measured by itself. Each request gains a test of an `Option` and a match on its variant, with no allocation, lock or clock read.
