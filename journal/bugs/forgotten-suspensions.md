@@ -33,7 +33,9 @@ they cannot vouch for it. A disk with a later suspension has the earlier one too
 The membership for "every check needed" is the one on the disk. The replica received it after a complete check, so the log has all that a copy committed before it.
 A first version stored the membership in the record, and waited after a restart within one tick of a move.
 
-Cluster version 6 has no such lists, so its records count as before.
+Cluster version 6 has no such lists. Its records first counted as before, and the docs said to wipe a disk instead of restoring it. The first scenario, run at version 6, then still ended with a stale leader.
+A proof needs a new message and a new record, and neither is allowed before `admin upgrade`. So a record without an origin now counts for nothing: until the upgrade, a node that restarts during another
+voter's outage waits for it or for a waiver. That gives up a restart that 0.3.0 survived, for the length of an upgrade. The simulator allows this wait in the runs that are not upgraded yet, and only for the restarted nodes.
 
 ## The delegated state
 

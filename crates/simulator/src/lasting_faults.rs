@@ -186,11 +186,11 @@ impl World {
         Ok(())
     }
 
-    /// Only nodes that lose power together get a waiver, and only of the failed nodes that a status names.
+    /// After the upgrade, only nodes that lose power together get a waiver, and only of the failed nodes that a status names.
     fn restart_healthy_nodes(&mut self, faults: &LastingFaults) -> CheckResult {
         tracing::info!("FAULT lasting_fault_with_restart");
         self.faults.add_count("lasting_fault_with_restart", 1);
-        let mut reboot_count = 0;
+        let (mut reboot_count, max_count_without_waiver) = (0, usize::from(self.is_upgraded()));
         for &node in &faults.healthy_nodes {
             if self.random.draw_bool(0.5) {
                 let restart_time = self.get_time() + self.random.draw_log_uniform(MILLISECOND..=2 * SECOND);
@@ -198,7 +198,7 @@ impl World {
                 reboot_count += 1;
             }
         }
-        if reboot_count > 1 {
+        if reboot_count > max_count_without_waiver {
             self.run_until(self.get_time() + 4 * SECOND, |_| false)?;
             let replicas =
                 self.list_replicas().into_values().flatten().filter(|(id, _)| faults.is_healthy(*id));

@@ -109,7 +109,7 @@ impl World {
         self.run_until(self.get_time() + delay, |_| false).map(drop)
     }
 
-    /// Only nodes that reboot together may wait, because one can be the arbiter of another.
+    /// Only nodes that reboot together may wait, because one can be the arbiter of another. Before the upgrade, any may.
     fn restart_survivors(&mut self, survivors: &[usize]) -> Result<ExposedNodes, String> {
         let silent_since = (self.service_confirmed_at - SECOND).max(self.get_last_delivery_time());
         self.run_until(silent_since + RESTART_DELAY, |_| false)?;
@@ -124,12 +124,12 @@ impl World {
         };
         tracing::info!("FAULT {name}");
         self.faults.add_count(name, 1);
+        let is_exempt = nodes.len() == 1 && self.is_upgraded();
         for &node in &nodes {
             let restart_time = self.get_time() + self.random.draw_log_uniform(MILLISECOND..=4 * SECOND);
             self.kill_process(node, kind, restart_time);
         }
-        let is_single = nodes.len() == 1;
-        nodes.retain(|&node| !is_single && !self.has_boot_marker(node));
+        nodes.retain(|&node| !is_exempt && !self.has_boot_marker(node));
         Ok(ExposedNodes { nodes, links: Vec::new() })
     }
 

@@ -173,12 +173,17 @@ impl World {
         ExposedNodes { nodes, links: silent_links.clone() }
     }
 
-    /// Whether `node` has been ready since its latest reboot, for long enough that a restart of its process needs no wait.
-    pub fn has_boot_marker(&self, node: usize) -> bool {
+    /// Whether every running node has a cluster version with boot markers.
+    pub fn is_upgraded(&self) -> bool {
         let members = self.machines.iter().filter_map(|machine| machine.get_member());
         let min_version = members.map(|member| member.map.get_cluster_version()).min();
         min_version
             .map_or(self.scenario.upgrade_time.is_none(), |version| Feature::BootMarker.is_enabled(version))
+    }
+
+    /// Whether `node` has been ready since its latest reboot, for long enough that a restart of its process needs no wait.
+    pub fn has_boot_marker(&self, node: usize) -> bool {
+        self.is_upgraded()
             && self
                 .waits
                 .marked_since

@@ -101,13 +101,18 @@ fn commit_with_forgotten_suspension(
 
 #[test]
 fn keep_write_when_second_restore_returns_to_forgotten_suspension() {
-    let (mut cluster, nodes @ [partner, restored, _], spares) = start_six_nodes();
-    hold_witness_messages(&mut cluster, spares);
-    let ([_, later_disk], partition) = commit_with_forgotten_suspension(&mut cluster, nodes);
-    cluster[partner].power_off();
-    cluster[restored].replace_disk(later_disk);
-    cluster.network.remove_rule(partition);
-    assert_wait_for_partner(&mut cluster, partner);
+    for version in MIN_WIRE_VERSION..=WIRE_VERSION {
+        let (mut cluster, nodes @ [partner, restored, _]) =
+            Cluster::start_with(0, |settings| settings.initial_cluster_version = version);
+        let spares = nodes.map(|node_id| cluster.add_node(node_id));
+        cluster.put_value(SHARD, LOWER_KEY, 1);
+        hold_witness_messages(&mut cluster, spares);
+        let ([_, later_disk], partition) = commit_with_forgotten_suspension(&mut cluster, nodes);
+        cluster[partner].power_off();
+        cluster[restored].replace_disk(later_disk);
+        cluster.network.remove_rule(partition);
+        assert_wait_for_partner(&mut cluster, partner);
+    }
 }
 
 /// The third voter still has the state that was delegated under the forgotten suspension.

@@ -24,7 +24,7 @@ pub struct CoverageOrigin {
 pub struct CoveredReplica {
     /// The children of later splits in this range are covered too. A standby has an empty range.
     pub(crate) range: PositionRange,
-    /// `None` if it was logged without [`zonemeta_protocol::Feature::BootMarker`].
+    /// `None` if it was logged without [`zonemeta_protocol::Feature::BootMarker`]. It then replaces no answer.
     pub(crate) origin: Option<CoverageOrigin>,
 }
 

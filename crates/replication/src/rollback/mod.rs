@@ -256,7 +256,7 @@ impl RollbackChecks {
         self.is_intact(key)
             || suspensions
                 .flat_map(|&suspension| self.replayed_coverage.iter_covering_entries(suspension, key, range))
-                .any(|entry| entry.origin.as_ref().is_none_or(excludes_copies))
+                .any(|entry| entry.origin.as_ref().is_some_and(excludes_copies))
     }
 
     /// Returns the range in which every child of the current `replica` is from a later split. A learner that has skipped its
