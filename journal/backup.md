@@ -66,6 +66,31 @@ restored record and was then relocated. The shard refused the restore's put for 
 The backup had recorded a bucket's deletion, and `admin recover` then chose a survivor from before it. The restore found the name taken by a bucket that it
 considered deleted, so it had no creation token, skipped every key of that name, and exited with 0. It now writes to whichever bucket has the name in the catalog.
 
+## Four wrong results that the docs only described
+
+**A released hold.** Only the source knew of a release, so a restore or an import into another cluster exited with 0 and named collected bytes.
+
+| Option | Verdict |
+|---|---|
+| Ask the source | It is gone in the case that matters, so every real restore would pass `--assume-bytes-exist` |
+| Write a marker into the backup | It misses exports, and copies of a backup |
+| Forbid the release | A hold of 35 days can fill the disks |
+| **Record it in the inventory first** | Chosen. The inventory outlives the cluster, and a restore needs it anyway |
+
+The controller refuses to release the hold of a backup, an export or a recovery unless the request says that it is recorded, so HTTP, gRPC and the libraries cannot bypass that.
+A recovery's hold stands for the holds that it may have lost, so its release counts for all earlier ones, except those that the source still lists.
+
+**More than seven epochs.** No default is right, because the source can reach any epoch. A restore now refuses as an import does, before it reads the files.
+
+**A bucket that the controller has lost** was a wrong reading. It said that the restore finds no gap in the feed, assumes that deletes have emptied the bucket, and so visits no key.
+I built a comparison by lookups for such names, and then a real case: a controller on two nodes without any shard, which are destroyed. The reconciliation discards the change log of every shard,
+so there is always a gap, and the earlier program restores the bucket too. I removed the mechanism and kept the test.
+One window was real, by reading: a backup could read a bucket's changes before the recovery, and the catalog after it, and so omit the bucket. It now ends its generation if the era has changed. No test hits that window.
+
+**A lost delete.** After a gap, only the backup's keys were looked up, so a key that a recovery had revived stayed, with bytes that may be collected. The restore now scans the cluster too.
+A record counts as revived if its version is not above one that the backup saw, or if it is older than the backup's start. Comparing `modified_at` with `--as-of` would flag the puts in flight at that time.
+An import looks the same, so deleting needs `--delete-revived`, and without it the restore exits with 4.
+
 ## Speed
 
 [docs/operations/backup.md](../docs/operations/backup.md#speed) has the method. The machine was too busy for rates, so the comparison is of CPU time, in three alternating runs.

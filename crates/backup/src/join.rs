@@ -106,6 +106,16 @@ impl<'a> KeyJoin<'a> {
         }
     }
 
+    /// Makes the key of `version`, which the cluster has now, a result. Call before the first version of the backup.
+    pub fn add_current_version(&mut self, version: &ScannedVersion) -> Result<(), Error> {
+        let (bucket_id, key) = version.decode_key()?;
+        if let Some([_, first]) = self.selection.find_buckets(bucket_id, &key) {
+            self.size_bytes += 2 * size_of::<((BucketId, String), Vec<StoredChange>)>() + key.len();
+            self.changes.entry((first.info.layout.bucket_id, key)).or_default();
+        }
+        Ok(())
+    }
+
     /// The changes of a single key cannot be divided, so they never exceed the limit.
     pub fn exceeds_size(&self, max_bytes: usize) -> bool {
         self.size_bytes > max_bytes && self.changes.len() > 1

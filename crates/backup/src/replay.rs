@@ -27,6 +27,10 @@ pub struct KeyHistory {
     relocated_locations: Option<Vec<Location>>,
     /// Of the last change after the restored time, other than a relocation.
     changed_at: Option<Timestamp>,
+    /// The highest version that the key is known to have had up to the restored time.
+    max_version: u64,
+    /// Whether a lookup has found a record from before the restored time.
+    is_current_older: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +38,7 @@ pub struct UndoOptions {
     pub changed_after: Option<Timestamp>,
     pub changed_before: Option<Timestamp>,
     pub deletes_newer: bool,
+    pub deletes_revived: bool,
 }
 
 /// What a restore in the source cluster does with a key.
@@ -45,6 +50,8 @@ pub enum Undo {
     Unselected,
     /// It had no record at the restored time, and stays.
     Newer,
+    /// Like `Newer`, but its record is from before that time, so a recovery has lost its delete, or it was imported.
+    Revived,
     Put(Condition, ObjectContent),
     Delete(Condition),
 }
@@ -86,10 +93,13 @@ impl KeyHistory {
         let mut restored = BTreeMap::new();
         scanned.iter().try_for_each(|record| insert_version(&mut restored, record.as_ref()))?;
         earlier.iter().try_for_each(|change| apply_change(&mut restored, change))?;
+        let removed_versions = earlier.iter().filter_map(|change| change.removed_version);
+        let max_version = removed_versions.chain(restored.keys().next_back().copied()).max().unwrap_or(0);
         if later.is_empty() {
             return Ok(KeyHistory {
                 current: find_current_record(&restored).cloned(),
                 restored,
+                max_version,
                 ..KeyHistory::default()
             });
         }
@@ -120,11 +130,17 @@ impl KeyHistory {
             current: find_current_record(&present).cloned(),
             relocated_locations,
             changed_at,
+            max_version,
+            is_current_older: false,
         })
     }
 
     /// Takes the result of a lookup, if changes are missing. A later revision of the restored version has its latest locations.
-    pub fn set_current_record(&mut self, current: Option<Record>) {
+    /// The backup has every change since `started_at`, which precedes the restored time.
+    pub fn set_current_record(&mut self, current: Option<Record>, started_at: Timestamp) {
+        self.is_current_older = current
+            .as_ref()
+            .is_some_and(|record| record.version <= self.max_version || record.modified_at < started_at);
         if let Some((current, restored)) = current.as_ref().zip(find_current_record(&self.restored))
             && current.version == restored.version
             && current.revision > restored.revision
@@ -154,7 +170,10 @@ impl KeyHistory {
             _ if content.as_ref() == self.current.as_ref().map(|record| &record.content) => Undo::Unchanged,
             _ if !is_selected => Undo::Unselected,
             Some(content) => Undo::Put(condition, content),
-            None if options.deletes_newer => Undo::Delete(condition),
+            None if options.deletes_newer || (options.deletes_revived && self.is_current_older) => {
+                Undo::Delete(condition)
+            }
+            None if self.is_current_older => Undo::Revived,
             None => Undo::Newer,
         }
     }

@@ -121,6 +121,7 @@ fn follow_bytes_that_an_overwrite_has_kept_and_select_a_key_regardless_of_reloca
             changed_after: Some(Timestamp(changed_after)),
             changed_before: Some(Timestamp(changed_before)),
             deletes_newer: false,
+            deletes_revived: false,
         };
         KeyHistory::replay_changes(&[build_record(1, 1, 5, 100).pack_bytes()], &[], &later)
             .unwrap()

@@ -1,7 +1,10 @@
 //! `zonemeta admin holds`.
 
 use anyhow::Result;
-use zonemeta_protocol::{CreateGarbageHold, Error, GarbageHold, HoldState, MAX_HOLD_DURATION_S, Output};
+use zonemeta_client::Options;
+use zonemeta_protocol::{
+    CreateGarbageHold, Error, GarbageHold, HoldRequest, HoldState, MAX_HOLD_DURATION_S, Output,
+};
 
 use crate::backup::RESTORE_HOLD_PREFIX;
 use crate::output::format_table_with_header;
@@ -28,7 +31,7 @@ pub enum HoldCommand {
         #[arg(long = "final")]
         is_final: bool,
     },
-    /// End a hold before it expires
+    /// End a hold before it expires, and record that in the inventory
     Release {
         hold_id: u64,
         /// Confirm that the backups which rely on the hold may lose their bytes
@@ -77,12 +80,32 @@ pub async fn run_hold_command(session: &Session, command: HoldCommand) -> Result
             .into());
         }
         HoldCommand::Release { hold_id, accept_data_loss: true } => {
-            client.release_garbage_hold(hold_id).await?;
+            let is_recorded = record_release(session, hold_id).await?;
+            client
+                .execute(
+                    HoldRequest::Release { hold_id, is_recorded }.into(),
+                    session.timeout.map_or_else(Options::default, Options::with_timeout),
+                )
+                .await?;
             return session.print_result(Output::Done, &format!("Released hold {hold_id}"));
         }
     };
     let text = format_holds(std::slice::from_ref(&hold));
     session.print_result(Output::GarbageHold(hold), &text)
+}
+
+/// Precedes the release, so that no restore finds the hold in force afterwards. Returns false without an inventory, and for
+/// an unknown ID, which a later hold can get.
+async fn record_release(session: &Session, hold_id: u64) -> Result<bool> {
+    if session.client.list_garbage_holds().await?.holds.iter().all(|hold| hold.hold_id != hold_id) {
+        return Ok(false);
+    }
+    let Some(mut inventory) = session.lock_optional_inventory().await? else { return Ok(false) };
+    inventory.update(|next| {
+        next.released_hold_ids.insert(hold_id);
+        Ok(())
+    })?;
+    Ok(true)
 }
 
 fn format_holds(holds: &[GarbageHold]) -> String {

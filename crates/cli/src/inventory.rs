@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
-    ClusterChange, ClusterId, ClusterMap, Error, ErrorCode, NodeId, NodeInfo, NodePlacement, Operation,
-    Output, Position, RecoveryEpoch, Reply, RequestBody,
+    ClusterChange, ClusterId, ClusterMap, Error, ErrorCode, HoldState, NodeId, NodeInfo, NodePlacement,
+    Operation, Output, Position, RecoveryEpoch, Reply, RequestBody,
 };
 use zonemeta_provisioning::{Inventory, LockedInventory, NodeGenerator};
 
@@ -88,8 +88,13 @@ pub async fn update_inventory(client: &Client, path: &Path) -> Result<Inventory>
         Err(error) if error.code == ErrorCode::RetryLater => None,
         Err(error) => return Err(error.into()),
     };
+    let mut holds = Vec::new();
     if registered.is_some() {
-        epoch = epoch.max(crate::epochs::fetch_epoch(client).await?);
+        let controller_epoch = crate::epochs::fetch_epoch(client).await?;
+        epoch = epoch.max(controller_epoch);
+        if controller_epoch.is_some() {
+            holds = client.list_garbage_holds().await?.holds;
+        }
     }
     nodes.extend(registered.iter().flatten().cloned());
     if !path.try_exists()? {
@@ -100,6 +105,8 @@ pub async fn update_inventory(client: &Client, path: &Path) -> Result<Inventory>
     let mut inventory = open_inventory(path, cluster_id)?;
     inventory.update(|next| {
         next.epoch = next.epoch.max(epoch.unwrap_or_default());
+        let released = holds.iter().filter(|hold| hold.state == HoldState::Released);
+        next.released_hold_ids.extend(released.map(|hold| hold.hold_id));
         next.insert_nodes(&nodes)
     })?;
     let Some(registered) = registered else {

@@ -39,6 +39,8 @@ pub enum HoldKind {
     Backup,
     /// Never expires. It keeps a restored cluster from listing bytes that its source still references.
     Restore,
+    /// Like `Garbage`, for a file that records how long it is restorable.
+    Export,
 }
 
 impl CreateGarbageHold {
@@ -63,8 +65,9 @@ pub enum HoldRequest {
     Create(CreateGarbageHold),
     /// Returns `Hold`. `is_final` says that no renewal will follow, so the hold is never reported as stalled.
     Renew { hold_id: u64, is_final: bool },
-    /// Returns `Released`, also if the hold has ended already.
-    Release { hold_id: u64 },
+    /// Returns `Released`, also if the hold has ended already. `is_recorded` says that the cluster's inventory lists the
+    /// release, where a restore into another cluster finds it. A hold on which a backup or an export can rely requires that.
+    Release { hold_id: u64, is_recorded: bool },
     /// Returns `Holds`.
     List,
 }

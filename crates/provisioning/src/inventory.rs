@@ -1,11 +1,12 @@
 //! `inventory.toml`: what the operator knows about a cluster. It outlives the loss or rollback of any node's disk.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{ClusterId, DiskId, NodeId, NodeInfo, RecoveryEpoch};
+use zonemeta_protocol::{ClusterId, DiskId, ERA_SHIFT, NodeId, NodeInfo, RecoveryEpoch};
 use zonemeta_server::quoted_id;
 use zonemeta_storage::{FileSystem, OsFileSystem};
 
@@ -25,6 +26,9 @@ pub struct Inventory {
     pub awaits_bootstrap: bool,
     /// The latest epoch that a recovery or a restore has taken, or 0.
     pub epoch: RecoveryEpoch,
+    /// The garbage holds that an operator has ended before their expiry.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub released_hold_ids: BTreeSet<u64>,
     /// Every node ever added, sorted by ID.
     pub nodes: Vec<InventoryNode>,
 }
@@ -55,7 +59,13 @@ impl InventoryNode {
 impl Inventory {
     /// Returns the inventory of a cluster that exists, without its nodes.
     pub fn new(cluster_id: ClusterId) -> Inventory {
-        Inventory { cluster_id, awaits_bootstrap: false, epoch: RecoveryEpoch(0), nodes: Vec::new() }
+        Inventory {
+            cluster_id,
+            awaits_bootstrap: false,
+            epoch: RecoveryEpoch(0),
+            released_hold_ids: BTreeSet::new(),
+            nodes: Vec::new(),
+        }
     }
 
     /// Returns the inventory of a new cluster, with a random ID.
@@ -85,6 +95,13 @@ impl Inventory {
 
     pub fn find_node(&self, node_id: NodeId) -> Option<&InventoryNode> {
         self.nodes.iter().find(|node| node.id == node_id)
+    }
+
+    /// Returns the released hold on which `hold_id` can rely: itself, or the hold of a later recovery of the controller. That
+    /// has the first ID of its era, and replaces the holds that the recovery has lost.
+    pub fn find_released_hold(&self, hold_id: u64) -> Option<u64> {
+        let mut released_ids = self.released_hold_ids.range(hold_id..).copied();
+        released_ids.find(|&id| id == hold_id || id.is_multiple_of(1 << ERA_SHIFT))
     }
 
     /// Returns the nodes that are not retired.
@@ -175,6 +192,10 @@ impl Inventory {
         ensure!(
             self.awaits_bootstrap || !next.awaits_bootstrap,
             "cluster {cluster_id} is already bootstrapped"
+        );
+        ensure!(
+            self.released_hold_ids.is_subset(&next.released_hold_ids),
+            "the update drops one of released_hold_ids"
         );
         for node in &self.nodes {
             let is_preserved = next.find_node(node.id).is_some_and(|next| {

@@ -65,7 +65,7 @@ fn find_held_interval(
             Some(&HoldRequest::Renew { hold_id, .. }) if hold_id == hold.hold_id && call.result.is_ok() => {
                 renewed_at = renewed_at.max(call.invoked_at)
             }
-            Some(&HoldRequest::Release { hold_id }) if hold_id == hold.hold_id => {
+            Some(&HoldRequest::Release { hold_id, .. }) if hold_id == hold.hold_id => {
                 released_at = released_at.min(call.invoked_at)
             }
             _ => {}

@@ -16,21 +16,14 @@ use crate::session::Session;
 /// Without `--source-inventory`, an import allows for this many epochs that the source has taken since the export.
 const ASSUMED_EPOCH_COUNT: u8 = 7;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct SourceArguments {
-    /// The latest inventory.toml of the exported cluster. New versions then exceed all that it has assigned
+    /// The latest inventory.toml of the source cluster, with its recovery epoch and its released garbage holds
     #[arg(long, value_name = "FILE")]
     source_inventory: Option<PathBuf>,
-    /// State that the exported cluster has taken at most seven recovery epochs since the export
+    /// State that the source cluster has since taken at most seven recovery epochs, and has not released the garbage hold
     #[arg(long, conflicts_with = "source_inventory")]
     without_source_inventory: bool,
-}
-
-impl SourceArguments {
-    /// For a restore, which must not fail for a file that was lost with the source.
-    pub fn from_optional_inventory(source_inventory: Option<PathBuf>) -> SourceArguments {
-        SourceArguments { source_inventory, without_source_inventory: true }
-    }
 }
 
 /// The cluster that an export was read from.
@@ -52,14 +45,22 @@ impl Source {
     pub async fn fetch(session: &Session) -> Result<Source> {
         let path = std::path::absolute(&session.inventory_path)?;
         let mut source = Source::new(session.fetch_cluster_id().await?);
-        source.inventory = source.find_epoch(&path).and(path.to_str().map(str::to_owned));
+        source.inventory = source.find_inventory(&path).and(path.to_str().map(str::to_owned));
         Ok(source)
     }
 
     /// Returns `None` unless `path` is an inventory of this cluster.
-    fn find_epoch(&self, path: &Path) -> Option<RecoveryEpoch> {
+    fn find_inventory(&self, path: &Path) -> Option<Inventory> {
         let inventory = path.is_file().then(|| Inventory::load(path))?.ok()?;
-        (inventory.cluster_id == self.cluster_id).then_some(inventory.epoch)
+        (inventory.cluster_id == self.cluster_id).then_some(inventory)
+    }
+
+    /// Reads every inventory of this cluster that the command knows.
+    pub fn load_inventories(&self, session: &Session, arguments: &SourceArguments) -> Result<Vec<Inventory>> {
+        let named = arguments.source_inventory.as_deref().map(Inventory::load).transpose()?;
+        let paths = self.inventory.iter().map(Path::new).chain([&*session.inventory_path]);
+        let named = named.filter(|inventory| inventory.cluster_id == self.cluster_id);
+        Ok(paths.filter_map(|path| self.find_inventory(path)).chain(named).collect())
     }
 }
 
@@ -138,7 +139,7 @@ impl ImportFloors {
     }
 
     /// Returns the latest epoch that the source can have reached by now, unless `file_floor` covers it.
-    async fn find_source_epoch(&mut self, file_floor: u64) -> Result<Option<RecoveryEpoch>> {
+    pub async fn find_source_epoch(&mut self, file_floor: u64) -> Result<Option<RecoveryEpoch>> {
         let named_epoch = self.source_inventory.as_ref().map(|inventory| inventory.epoch);
         if !self.has_header {
             return Ok(named_epoch);
@@ -149,7 +150,7 @@ impl ImportFloors {
             if let Some(epoch) = named_epoch {
                 ensure!(
                     epoch >= export_epoch,
-                    "--source-inventory has epoch {epoch} and the export has {export_epoch}; expected the latest inventory"
+                    "--source-inventory has epoch {epoch} and the source has reached {export_epoch}; expected the latest inventory"
                 );
             }
             // In the source itself, a new bucket is above every earlier one of its name.
@@ -157,16 +158,19 @@ impl ImportFloors {
                 return Ok(named_epoch);
             }
             // That file may be an old copy by now, so it can only raise the floor.
-            recorded_epoch = source.inventory.as_ref().and_then(|path| source.find_epoch(Path::new(path)));
+            recorded_epoch = source
+                .inventory
+                .as_ref()
+                .and_then(|path| Some(source.find_inventory(Path::new(path))?.epoch));
         }
         let assumed_epoch = RecoveryEpoch(export_epoch.0.saturating_add(ASSUMED_EPOCH_COUNT));
         if named_epoch.is_none() && !self.is_assumption_accepted {
             let path = self.source.as_ref().and_then(|source| source.inventory.as_ref());
-            let hint = path.map(|path| format!(" (the export used {path:?})")).unwrap_or_default();
+            let hint = path.map(|path| format!(" (it was at {path:?})")).unwrap_or_default();
             let message = format!(
-                "--source-inventory is required, so that new versions exceed those of the exported cluster; expected its \
-                 latest inventory{hint}. If that file is lost, and that cluster has not passed recovery epoch \
-                 {assumed_epoch}, pass --without-source-inventory"
+                "--source-inventory is required, so that new versions exceed those of the source cluster, and no record \
+                 names collected bytes; expected its latest inventory{hint}. If that file is lost, and that cluster has \
+                 neither passed recovery epoch {assumed_epoch} nor released the garbage hold, pass --without-source-inventory"
             );
             return Err(Error::invalid_argument(message).into());
         }

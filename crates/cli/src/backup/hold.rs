@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use zonemeta_client::Client;
-use zonemeta_protocol::{CreateGarbageHold, Error, ErrorCode, GarbageHold, MAX_HELD_BUCKET_COUNT, Timestamp};
+use zonemeta_protocol::{
+    CreateGarbageHold, Error, ErrorCode, GarbageHold, HoldKind, MAX_HELD_BUCKET_COUNT, Timestamp,
+};
 
 use super::format::HoldRecord;
 use super::{is_transient, read_wall_clock, repeat_request};
@@ -47,7 +49,7 @@ impl ExportHold {
             name: format!("export-{:016x}", rand::random::<u64>()),
             duration_s,
             buckets: if buckets.len() <= MAX_HELD_BUCKET_COUNT { buckets.to_vec() } else { Vec::new() },
-            ..Default::default()
+            kind: HoldKind::Export,
         };
         match request_hold(timeout, async || client.create_garbage_hold(request.clone()).await).await {
             Ok((hold, restorable_until)) => {

@@ -21,7 +21,7 @@ use super::floors::{ImportFloors, SourceArguments};
 use super::format::{Bucket, Header, Line, LineReader, Object, encode_creation_token};
 use super::progress::Progress;
 use super::range::{RangeArguments, RangeFilter};
-use super::restorability::{check_restorability, read_final_time};
+use super::restorability::{HoldChecker, read_final_time};
 use super::retention::extend_retention;
 use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
 use crate::catalog::{fetch_bucket, fetch_entry};
@@ -81,6 +81,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         )
         .await?,
         floors: ImportFloors::new(session, &arguments.source)?,
+        hold_checker: HoldChecker { session: session.clone(), arguments: arguments.source.clone() },
         checked_header: None,
         final_time,
         creation_tokens: HashMap::new(),
@@ -116,7 +117,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         ))
     })?;
     if let Some(header) = &importer.checked_header {
-        let result = check_restorability(&importer.client, header, importer.final_time).await;
+        let result = importer.hold_checker.check_export(header, importer.final_time).await;
         result.inspect_err(|_| {
             print_notice(format_args!(
                 "Imported {imported_count} objects, but cannot confirm that their bytes exist."
@@ -160,6 +161,7 @@ struct Importer {
     restore_deleted: bool,
     filter: Option<RangeFilter>,
     floors: ImportFloors,
+    hold_checker: HoldChecker,
     /// The header whose hold must last until the import ends.
     checked_header: Option<Header>,
     /// The `restorable_until` of the `end` line.
@@ -286,7 +288,7 @@ impl Importer {
                 return Err(Error::new(ErrorCode::PreconditionFailed, message).into());
             }
             Line::Header(header) if !arguments.assume_bytes_exist => {
-                Handle::current().block_on(check_restorability(&self.client, header, self.final_time))?;
+                Handle::current().block_on(self.hold_checker.check_export(header, self.final_time))?;
                 self.checked_header = Some(header.clone());
             }
             Line::End { restorable_until, .. } => self.final_time = *restorable_until,

@@ -81,7 +81,7 @@ fn recover_every_shard_and_controller_after_loss_of_two_zones() {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn execute_operation(cluster: &DevCluster, operation: Operation) -> Reply {
+pub async fn execute_operation(cluster: &DevCluster, operation: Operation) -> Reply {
     let client = Client::new(ClientConfig::new(vec![cluster.nodes[0].address.clone()])).unwrap();
     match client.execute(operation, Options::with_timeout(TIMEOUT)).await.unwrap() {
         Output::Reply(reply) => *reply,
@@ -335,7 +335,7 @@ fn restart_named_shards_of_which_no_node_has_rows() {
 }
 
 /// Adds and starts a node of `zone`. Returns its configuration, its address and its process.
-fn start_added_node(cluster: &DevCluster, zone: &str, port_offset: u16) -> (PathBuf, String, ChildGuard) {
+pub fn start_added_node(cluster: &DevCluster, zone: &str, port_offset: u16) -> (PathBuf, String, ChildGuard) {
     let address = format!("127.0.0.1:{}", cluster.ports.base_port + port_offset);
     let directory = cluster.get_directory().join("added");
     let added = cluster.run_admin(&format!("add-node --output-dir {} {zone}={address}", directory.display()));

@@ -17,7 +17,9 @@ impl Client {
 
     /// Ends a hold before it expires. A backup that relies on it can then lose its bytes.
     pub async fn release_garbage_hold(&self, hold_id: u64) -> Result<(), Error> {
-        self.execute(HoldRequest::Release { hold_id }.into(), self.options).await.map(drop)
+        self.execute(HoldRequest::Release { hold_id, is_recorded: false }.into(), self.options)
+            .await
+            .map(drop)
     }
 
     pub async fn list_garbage_holds(&self) -> Result<GarbageHolds, Error> {

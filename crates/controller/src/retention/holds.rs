@@ -126,7 +126,7 @@ impl ControlMachine {
         let response = match request {
             HoldRequest::Create(request) => self.create_hold(context, request)?,
             HoldRequest::Renew { hold_id, is_final } => self.renew_hold(context, hold_id, is_final),
-            HoldRequest::Release { hold_id } => self.release_hold(hold_id),
+            HoldRequest::Release { hold_id, is_recorded } => self.release_hold(hold_id, is_recorded),
             HoldRequest::List => {
                 let Retention { state, holds, .. } = &self.retention;
                 HoldResponse::Holds(GarbageHolds {
@@ -201,12 +201,23 @@ impl ControlMachine {
         }
     }
 
-    fn release_hold(&mut self, hold_id: u64) -> HoldResponse {
+    fn release_hold(&mut self, hold_id: u64, is_recorded: bool) -> HoldResponse {
         // A delayed copy of the request must not end a hold that gets this ID later.
         if hold_id > self.retention.state.version {
             return HoldResponse::Conflict(format!("hold {hold_id} has never existed"));
         }
-        if self.retention.holds.get(&hold_id).is_some_and(|stored| stored.hold.state != HoldState::Released) {
+        if let Some(stored) = self.retention.holds.get(&hold_id)
+            && stored.hold.state != HoldState::Released
+        {
+            if !is_recorded
+                && (matches!(stored.kind, HoldKind::Backup | HoldKind::Export)
+                    || stored.hold.state == HoldState::Recovery)
+            {
+                return HoldResponse::Conflict(format!(
+                    "a backup or an export can rely on hold {hold_id}, so its release must be recorded where a restore \
+                     finds it; run `zonemeta admin holds release` with the cluster's --inventory"
+                ));
+            }
             self.raise_policy_version();
             self.update_hold(hold_id, |stored| stored.hold.state = HoldState::Released);
         }

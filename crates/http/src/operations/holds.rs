@@ -36,7 +36,7 @@ define_request! {
                 "accept_data_loss is false; expected true, because a backup that relies on the hold can lose its bytes",
             ));
         }
-        Operation::from(HoldRequest::Release { hold_id })
+        Operation::from(HoldRequest::Release { hold_id, is_recorded: false })
     }
 }
 

@@ -9,7 +9,7 @@ use zonemeta_backup::{
     encode_change_file,
 };
 use zonemeta_client::Options;
-use zonemeta_protocol::{Partition, Timestamp, codec};
+use zonemeta_protocol::{ERA_SHIFT, Error, ErrorCode, GarbageHolds, Partition, Timestamp, codec};
 
 use super::BackupJob;
 use crate::backup::repeat_request;
@@ -125,7 +125,11 @@ impl ShareWriter<'_> {
         let list_entries =
             async || list_changed_entries(client, Options::with_timeout(*timeout), version).await;
         let entries = repeat_request(*timeout, list_entries).await?;
-        let now = self.job.list_holds().await?.current_time;
+        let GarbageHolds { holds, current_time: now, .. } = self.job.list_holds().await?;
+        // That catalog can lack a bucket whose changes were read before the recovery.
+        if holds.iter().any(|hold| hold.hold_id >> ERA_SHIFT > self.plan.hold_id >> ERA_SHIFT) {
+            return Err(Error::new(ErrorCode::PreconditionFailed, "the controller was recovered").into());
+        }
         let records = Vec::from_iter(
             entries.iter().flat_map(|entry| BucketRecord::from_entry(entry, changed_after, now)),
         );

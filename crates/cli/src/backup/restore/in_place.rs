@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{
-    BucketRecord, FeedProgress, KeyHistory, KeySelection, RestoredBucket, Undo, UndoOptions, resolve_buckets,
+    BucketRecord, FeedProgress, KeyHistory, KeySelection, Plan, RestoredBucket, Undo, UndoOptions,
+    resolve_buckets,
 };
 use zonemeta_protocol::{BucketId, Condition, Error, ErrorCode, Mutation, Record, Timestamp, WriteTarget};
 
+use super::keys::ClusterInput;
 use super::{RestoreArguments, RestoreJob};
 use crate::backup::{get_error_code, repeat_request};
 use crate::catalog::list_entries;
@@ -45,25 +47,28 @@ impl RestoreJob<'_> {
         }
         let undo = UndoJob { job: self, creation_tokens, has_feed };
         let visit = async |bucket: &RestoredBucket, key, history| undo.undo_key(bucket, key, history).await;
-        let (partitions, present) = (self.reader.get_scanned_partitions(), has_feed.then_some(present));
+        let partitions = self.reader.get_scanned_partitions();
+        let input = if has_feed { ClusterInput::Changes(present) } else { ClusterInput::Keys };
 
         // A key is in another partition in each bucket of its name.
         let deleted_names = std::collections::HashSet::<_>::from_iter(
-            buckets.values().filter(is_deleted).map(|bucket| &bucket.name),
+            buckets
+                .values()
+                .filter(|bucket| bucket.deleted_at.is_some() && (bucket.is_restored || !has_feed))
+                .map(|bucket| &bucket.name),
         );
         let (recreated, others): (Vec<_>, Vec<_>) =
-            buckets.values().partition(|bucket| has_feed && deleted_names.contains(&bucket.name));
-        let selection =
-            KeySelection::new(others.into_iter().filter(|bucket| has_feed || bucket.is_restored), prefix);
+            buckets.values().partition(|bucket| deleted_names.contains(&bucket.name));
+        let selection = KeySelection::new(others, prefix);
         let own_partitions =
             partitions.chunks(1).enumerate().filter(|(index, _)| processes.owns_index(*index));
         let passes = stream::iter(own_partitions)
-            .map(|(_, partition)| self.visit_keys(partition, selection.clone(), present, &visit));
+            .map(|(_, partition)| self.visit_keys(partition, selection.clone(), input, &visit));
         passes.buffer_unordered(processes.concurrency).try_collect::<()>().await?;
         if !recreated.is_empty() {
             let selection = KeySelection::new(recreated, prefix)
                 .select_part(processes.process_index, processes.process_count);
-            self.visit_keys(partitions, selection, present, &visit).await?;
+            self.visit_keys(partitions, selection, input, &visit).await?;
         }
         stream::iter(created).map(Ok).try_for_each(|bucket| self.restore_settings(bucket)).await
     }
@@ -98,6 +103,7 @@ impl RestoreJob<'_> {
     }
 
     /// Returns whether every shard has the changes since the end of the backup. Fails if the options need them.
+    /// A recovery of the controller gives every shard a gap, so with them, no bucket has lost its keys without a change.
     async fn check_source_feed(&self) -> Result<bool> {
         let (arguments, end_time) = (self.arguments, self.reader.interval.end);
         let reads = stream::iter(self.reader.get_scanned_partitions()).map(async |partition| {
@@ -108,16 +114,12 @@ impl RestoreJob<'_> {
             result => return result.map(|()| true),
         };
         let problem = format!("the cluster lacks some changes since {end_time} ({error})");
-        if arguments.changed_after.or(arguments.changed_before).is_some()
-            || arguments.delete_newer
-            || self.as_of > end_time
-        {
-            let message = format!(
-                "{problem}, which --changed-after, --changed-before, --delete-newer and a later --as-of require"
-            );
+        if arguments.changed_after.or(arguments.changed_before).is_some() || self.as_of > end_time {
+            let message =
+                format!("{problem}, which --changed-after, --changed-before and a later --as-of require");
             return Err(Error::new(ErrorCode::PreconditionFailed, message).into());
         }
-        print_notice(format_args!("Looking up every key of the backup, because {problem}."));
+        print_notice(format_args!("Looking up every key, because {problem}."));
         Ok(false)
     }
 }
@@ -159,22 +161,36 @@ impl UndoJob<'_> {
     async fn undo_key(&self, bucket: &RestoredBucket, key: String, mut history: KeyHistory) -> Result<()> {
         let (job, name) = (self.job, &bucket.name);
         let RestoreArguments {
-            changed_after, changed_before, delete_newer, dry_run, assume_bytes_exist, ..
+            changed_after,
+            changed_before,
+            delete_newer,
+            delete_revived,
+            dry_run,
+            assume_bytes_exist,
+            ..
         } = *job.arguments;
+        let Plan { hold_id, started_at, .. } = job.reader.interval.generations[0].plan;
         if !self.has_feed {
-            history.set_current_record(Box::pin(self.fetch_record(name, &key)).await?);
+            history.set_current_record(Box::pin(self.fetch_record(name, &key)).await?, started_at);
         }
-        let hold_id = job.reader.interval.generations[0].plan.hold_id;
         let (condition, mutation) = match history.plan_undo(&UndoOptions {
             changed_after,
             changed_before,
             deletes_newer: delete_newer,
+            deletes_revived: delete_revived,
         }) {
             Undo::Put(condition, content) if assume_bytes_exist => (condition, Mutation::Put(content)),
             Undo::Put(condition, content) => {
                 (condition, Mutation::Restore { hold_id, content: Box::new(content) })
             }
             Undo::Delete(condition) => (condition, Mutation::Delete),
+            Undo::Revived => {
+                print_notice(format_args!(
+                    "Left {key:?} in bucket {name}: it did not exist at --as-of, and its record is older"
+                ));
+                job.add_count(|counts| &mut counts.revived_count);
+                return Ok(());
+            }
             undo => {
                 job.add_count(match undo {
                     Undo::Unselected => |counts| &mut counts.unselected_count,

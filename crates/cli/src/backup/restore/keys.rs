@@ -5,7 +5,8 @@ use std::pin::pin;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{
-    FeedProgress, KeyHistory, KeyJoin, KeySelection, RestoredBucket, ScannedVersion, iter_entries,
+    FeedProgress, KeyHistory, KeyJoin, KeySelection, RestoredBucket, ScanProgress, ScannedVersion,
+    iter_entries,
 };
 use zonemeta_protocol::{PositionRange, Timestamp};
 
@@ -18,24 +19,36 @@ const MAX_CHANGE_BYTES: usize = 128 << 20;
 /// For each partition.
 const CONCURRENT_WRITE_COUNT: usize = 256;
 
+/// What a pass reads from the cluster.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ClusterInput {
+    None,
+    /// The changes up to this time. A key without a change after the restored time is skipped.
+    Changes(Timestamp),
+    /// The current keys, each of which is visited.
+    Keys,
+}
+
 impl RestoreJob<'_> {
-    /// Runs `visit` concurrently for each key of `selection` in the adjacent `partitions`. With `present`, the source's
-    /// changes up to that time count too, and a key without a change after the restored time is skipped.
+    /// Runs `visit` concurrently for each key of `selection` in the adjacent `partitions`.
     pub(super) async fn visit_keys<'a>(
         &self,
         partitions: &[StoredPartition<'_>],
         selection: KeySelection<'a>,
-        present: Option<Timestamp>,
+        input: ClusterInput,
         visit: &impl AsyncFn(&'a RestoredBucket, String, KeyHistory) -> Result<()>,
     ) -> Result<()> {
         let range = PositionRange {
             start: partitions[0].range.start.clone(),
             end: partitions[partitions.len() - 1].range.end.clone(),
         };
+        let present = if let ClusterInput::Changes(time) = input { Some(time) } else { None };
         let mut selections = vec![selection];
         while let Some(selection) = selections.pop() {
             let mut join = KeyJoin::new(selection.clone(), range.clone(), self.as_of, present.is_some());
-            if !self.collect_changes(&mut join, partitions, &range, present).await? {
+            if !self.collect_changes(&mut join, partitions, &range, present).await?
+                || (input == ClusterInput::Keys && !self.collect_current_keys(&mut join, &range).await?)
+            {
                 selections.extend(selection.divide_keys());
                 continue;
             } else if !join.needs_scan() {
@@ -80,6 +93,22 @@ impl RestoreJob<'_> {
                 } else if is_idle {
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns false if the keys exceed the memory limit.
+    async fn collect_current_keys(&self, join: &mut KeyJoin<'_>, range: &PositionRange) -> Result<bool> {
+        let mut scan = ScanProgress::default();
+        while !scan.is_complete && join.needs_scan() {
+            let (operation, mut entries) = (scan.build_operation(range), Vec::new());
+            let send_request = async || self.client.execute(operation.clone(), self.get_options()).await;
+            scan.handle_output(range, repeat_request(self.timeout, send_request).await?, &mut entries)?;
+            iter_entries("a scan of the cluster", &entries)
+                .try_for_each(|version| join.add_current_version(&version?))?;
+            if join.exceeds_size(MAX_CHANGE_BYTES) {
+                return Ok(false);
             }
         }
         Ok(true)

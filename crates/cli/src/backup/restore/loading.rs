@@ -11,10 +11,13 @@ use zonemeta_protocol::{
     Mutation, Output, WriteTarget,
 };
 
-use super::RestoreJob;
-use crate::backup::floors::{ImportFloors, SourceArguments};
+use super::keys::ClusterInput;
+use super::{RestoreArguments, RestoreJob};
+use crate::backup::floors::ImportFloors;
+use crate::backup::location::Identity;
 use crate::backup::repeat_request;
 use crate::output::print_notice;
+use crate::session::Session;
 
 /// Of the holds that `admin holds retire-source` releases.
 pub const RESTORE_HOLD_PREFIX: &str = "restore-";
@@ -25,12 +28,24 @@ struct TargetBucket {
     is_versioned: Cell<bool>,
 }
 
+pub(super) fn build_floors(
+    session: &Session,
+    arguments: &RestoreArguments,
+    identity: &Identity,
+) -> Result<ImportFloors> {
+    let mut floors = ImportFloors::new(session, &arguments.source)?;
+    floors.record_header(Some(&identity.source)).map(|()| floors)
+}
+
 impl RestoreJob<'_> {
     pub(super) async fn load_cluster(&self) -> Result<()> {
         let arguments = self.arguments;
-        if arguments.changed_after.or(arguments.changed_before).is_some() || arguments.delete_newer {
+        if arguments.changed_after.or(arguments.changed_before).is_some()
+            || arguments.delete_newer
+            || arguments.delete_revived
+        {
             let message = format!(
-                "--changed-after, --changed-before and --delete-newer require the backup's source, cluster {}",
+                "--changed-after, --changed-before, --delete-newer and --delete-revived require the backup's source, cluster {}",
                 self.identity.source.cluster_id
             );
             return Err(Error::invalid_argument(message).into());
@@ -68,7 +83,7 @@ impl RestoreJob<'_> {
         let partitions = self.reader.get_scanned_partitions().chunks(1).enumerate();
         let partitions = partitions.filter(|(index, _)| arguments.processes.owns_index(*index));
         let loads = stream::iter(partitions)
-            .map(|(_, partition)| self.visit_keys(partition, selection.clone(), None, &visit));
+            .map(|(_, partition)| self.visit_keys(partition, selection.clone(), ClusterInput::None, &visit));
         loads.buffer_unordered(arguments.processes.concurrency).try_collect::<()>().await?;
         if !arguments.dry_run {
             iter_buckets()
@@ -81,16 +96,7 @@ impl RestoreJob<'_> {
 
     /// Moves the cluster to an epoch after the source's, and returns the `version_floor` of the buckets.
     async fn prepare_floor(&self) -> Result<u64> {
-        let mut floors = ImportFloors::new(
-            self.session,
-            &SourceArguments::from_optional_inventory(self.arguments.source_inventory.clone()),
-        )?;
-        if self.arguments.source_inventory.is_none() {
-            print_notice(
-                "Without --source-inventory, new versions exceed the source's unless it has taken over seven recovery epochs since the backup.",
-            );
-        }
-        floors.record_header(Some(&self.identity.source))?;
+        let mut floors = build_floors(self.session, self.arguments, self.identity)?;
         repeat_request(self.timeout, async || {
             floors.prepare_floor(self.reader.interval.compute_version_floor()).await
         })

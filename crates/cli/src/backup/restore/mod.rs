@@ -7,7 +7,6 @@ mod loading;
 mod reader;
 
 use std::cell::RefCell;
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -21,11 +20,12 @@ use zonemeta_protocol::{
 
 pub use self::loading::RESTORE_HOLD_PREFIX;
 use self::reader::BackupReader;
+use super::floors::SourceArguments;
 use super::format::HoldRecord;
 use super::location::{IDENTITY_NAME, Identity, Location};
 use super::processes::ProcessArguments;
 use super::progress::Progress;
-use super::restorability::check_backup_hold;
+use super::restorability::HoldChecker;
 use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient, repeat_request};
 use crate::output::{print_json, print_line, print_notice};
 use crate::scan::parse_time;
@@ -59,6 +59,9 @@ pub struct RestoreArguments {
     /// In the source cluster: delete the keys that did not exist at --as-of
     #[arg(long)]
     delete_newer: bool,
+    /// In the source cluster: delete only those of them that are older, as after `admin recover` has lost their delete
+    #[arg(long)]
+    delete_revived: bool,
     /// Check the backup and count the writes, without making any
     #[arg(long)]
     dry_run: bool,
@@ -68,9 +71,8 @@ pub struct RestoreArguments {
     /// Verify only the scan files that this process restores, because a dry run has verified all
     #[arg(long)]
     verify_own_files: bool,
-    /// The latest inventory.toml of the source [default: assume that it has taken at most seven epochs since the backup]
-    #[arg(long, value_name = "FILE")]
-    source_inventory: Option<PathBuf>,
+    #[command(flatten)]
+    source: SourceArguments,
     #[command(flatten)]
     processes: ProcessArguments,
 }
@@ -86,6 +88,8 @@ struct Counts {
     unselected_count: u64,
     /// Left for lack of `--delete-newer`.
     newer_count: u64,
+    /// Left for lack of `--delete-revived`.
+    revived_count: u64,
     /// Left because another client wrote them during the restore.
     conflict_count: u64,
     /// Left because their put would undo a relocation.
@@ -97,7 +101,7 @@ struct RestoreJob<'a> {
     client: &'a Client,
     timeout: Duration,
     arguments: &'a RestoreArguments,
-    identity: Identity,
+    identity: &'a Identity,
     as_of: Timestamp,
     reader: BackupReader<'a>,
     counts: RefCell<Counts>,
@@ -122,7 +126,22 @@ pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Resu
     let backup = location.read_backup().await?;
     let now = repeat_request(timeout, async || client.list_garbage_holds().await).await?.current_time;
     let interval = backup.select_interval(arguments.as_of, is_source.then_some(now))?;
-    check_hold(client, timeout, &arguments, &interval, interval.restorable_until).await?;
+    let check_hold = async |restorable_until| {
+        if arguments.assume_bytes_exist {
+            return Ok(());
+        }
+        let checker = HoldChecker { session: session.clone(), arguments: arguments.source.clone() };
+        let plan = &interval.generations[0].plan;
+        let record = HoldRecord { hold_id: plan.hold_id, name: plan.hold_name.clone(), restorable_until };
+        repeat_request(timeout, async || checker.check_backup(&identity.source, &record).await).await
+    };
+    check_hold(interval.restorable_until).await?;
+    if !is_source && !arguments.dry_run {
+        // A missing --source-inventory must not cost a pass over the files.
+        let mut floors = loading::build_floors(session, &arguments, &identity)?;
+        repeat_request(timeout, async || floors.find_source_epoch(interval.compute_version_floor()).await)
+            .await?;
+    }
     let as_of = arguments.as_of.unwrap_or(interval.end);
     let verified_by = arguments.verify_own_files.then_some(arguments.processes);
     let reader = BackupReader::verify_files(location, interval, verified_by).await?;
@@ -132,7 +151,7 @@ pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Resu
         client,
         timeout,
         arguments: &arguments,
-        identity,
+        identity: &identity,
         as_of,
         reader,
         counts,
@@ -144,18 +163,11 @@ pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Resu
         // A running backup has extended the time meanwhile.
         let restorable_until =
             location.read_backup().await?.compute_restorable_until(&interval.generations[0].plan);
-        check_hold(client, timeout, &arguments, &interval, restorable_until.max(interval.restorable_until))
-            .await
+        check_hold(restorable_until.max(interval.restorable_until)).await
     };
     result.await.inspect_err(|_| job.report_interruption())?;
     job.print_summary(is_source)?;
-    let refused_count = job.counts.borrow().refused_count;
-    if refused_count > 0 {
-        let message =
-            format!("{refused_count} keys are not restored, because their puts would undo a relocation");
-        return Err(Error::new(ErrorCode::PreconditionFailed, message).into());
-    }
-    Ok(())
+    Ok(job.check_completeness()?)
 }
 
 fn validate_arguments(arguments: &RestoreArguments) -> Result<(), Error> {
@@ -168,21 +180,6 @@ fn validate_arguments(arguments: &RestoreArguments) -> Result<(), Error> {
         )));
     }
     arguments.bucket.as_deref().map_or(Ok(()), validate_bucket_name)
-}
-
-async fn check_hold(
-    client: &Client,
-    timeout: Duration,
-    arguments: &RestoreArguments,
-    interval: &Interval<'_>,
-    restorable_until: Timestamp,
-) -> Result<()> {
-    if arguments.assume_bytes_exist {
-        return Ok(());
-    }
-    let plan = &interval.generations[0].plan;
-    let record = HoldRecord { hold_id: plan.hold_id, name: plan.hold_name.clone(), restorable_until };
-    repeat_request(timeout, async || check_backup_hold(client, &record).await).await
 }
 
 impl RestoreJob<'_> {
@@ -245,6 +242,24 @@ impl RestoreJob<'_> {
         *select_count(&mut counts) += 1;
         let total_count = counts.restored_count + counts.unchanged_count + counts.deleted_count;
         self.progress.borrow_mut().print_if_due(total_count, format_args!("as of {}", self.as_of));
+    }
+
+    /// Fails if something does not have its state at `as_of`, although no option has excluded it.
+    fn check_completeness(&self) -> Result<(), Error> {
+        let Counts { refused_count, revived_count, .. } = *self.counts.borrow();
+        let problems = [
+            (refused_count > 0).then(|| format!("{refused_count} keys are not restored, because their puts would undo a relocation")),
+            (revived_count > 0).then(|| format!(
+                "{revived_count} keys did not exist at --as-of, and have an older record, which may name collected bytes; \
+                 unless they were imported since, pass --delete-revived"
+            )),
+        ];
+        let problems = Vec::from_iter(problems.into_iter().flatten());
+        if problems.is_empty() {
+            Ok(())
+        } else {
+            Err(Error::new(ErrorCode::PreconditionFailed, problems.join("; ")))
+        }
     }
 
     fn report_interruption(&self) {

@@ -159,7 +159,11 @@ fn restore_ten_random_times_of_a_backup_that_was_taken_under_faults() {
     for index in 0..RESTORE_COUNT {
         let (target, as_of) =
             (DevCluster::start(3), start_time + step * index + step.mul_f64(rand::random()));
-        run_line(&target, &format!("restore {} --as-of {as_of}", location.display())).expect_success();
+        run_line(
+            &target,
+            &format!("restore {} --as-of {as_of} --without-source-inventory", location.display()),
+        )
+        .expect_success();
         let mut states = BTreeMap::<_, KeyState>::new();
         for ((bucket, key, version), entry) in read_contents(&target) {
             let (key, volume_id) = ((bucket, key), entry["locations"][0]["volume_id"].as_u64());

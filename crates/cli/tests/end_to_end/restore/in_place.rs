@@ -3,14 +3,8 @@
 use super::*;
 use crate::http::merge_fields;
 use crate::process::send_signal;
-use crate::recovery::{recover_every_shard, wipe_two_zones};
 
 const KEY_COUNT: u64 = 300;
-
-fn get_volume(client: &HttpClient, bucket: &str, key: &str) -> Option<u64> {
-    let response = client.get_object(bucket, key);
-    (response.status != 404).then(|| response.expect_success()["locations"][0]["volume_id"].as_u64().unwrap())
-}
 
 #[test]
 fn undo_a_mass_delete_and_overwrite_and_change_nothing_else() {
@@ -86,7 +80,7 @@ fn undo_a_mass_delete_and_overwrite_and_change_nothing_else() {
             run_line(&cluster, "admin holds list").expect_json()["unconfirmed_shard_count"] == 0;
         is_confirmed.then_some(()).ok_or("a shard has the hold".to_owned())
     });
-    run_line(&cluster, &format!("{restore} --assume-bytes-exist --delete-newer"))
+    run_line(&cluster, &format!("{restore} --assume-bytes-exist --changed-before {mistake_end}"))
         .expect_failure(4, "lacks some changes");
     assert_eq!(
         run_line(&cluster, &format!("{restore} --assume-bytes-exist")).expect_json()["restored_count"],
@@ -211,40 +205,4 @@ fn follow_the_relocation_of_a_later_version_and_fail_for_a_key_that_cannot_be_re
         assert_eq!(output.expect_json()["unchanged_count"], 1);
         Ok(())
     });
-}
-
-#[test]
-fn restore_into_buckets_whose_deletion_a_recovery_has_lost() {
-    let (mut cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
-    let (client, location) = (cluster.connect_http(1), directory.path().display());
-    let run_lines = |cluster: &DevCluster, lines: &[&str]| {
-        lines.iter().for_each(|line| drop(run_line(cluster, line).expect_success()))
-    };
-    let backup = format!("backup {location}");
-    run_lines(&cluster, &["bucket create deleted", "bucket create recreated", &backup]);
-    cluster.wait_until_replicated();
-    run_lines(&cluster, &["admin verify"]);
-
-    cluster.kill_node(0);
-    wait_until(|| {
-        let status = run_line(&cluster, "status").expect_json();
-        let mut groups = get_array(&status["shards"]).iter().chain([&status["controller"]]);
-        groups.all(|group| group["leader"].as_u64() > Some(1)).then_some(()).ok_or(status.to_string())
-    });
-    run_lines(&cluster, &["bucket delete recreated", "bucket create recreated"]);
-    let buckets = ["deleted", "recreated"];
-    buckets.into_iter().for_each(|bucket| _ = put_volume(&client, bucket, "key", 1));
-    let as_of = mark_time();
-    run_lines(&cluster, &[&backup, "delete deleted key", "bucket delete deleted", &backup]);
-    wipe_two_zones(&mut cluster);
-    cluster.restart_node(0);
-    recover_every_shard(&cluster);
-    cluster.wait_until_replicated();
-
-    let client = cluster.connect_http(0);
-    run_lines(&cluster, &["bucket get deleted"]);
-    assert_eq!(buckets.map(|bucket| get_volume(&client, bucket, "key")), [None; 2]);
-    let summary = run_line(&cluster, &format!("restore {location} --as-of {as_of}")).expect_json();
-    assert_eq!(summary["restored_count"], 2);
-    assert_eq!(buckets.map(|bucket| get_volume(&client, bucket, "key")), [Some(1); 2]);
 }

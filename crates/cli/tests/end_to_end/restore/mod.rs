@@ -2,6 +2,7 @@
 
 mod faults;
 mod in_place;
+mod recoveries;
 mod refusals;
 mod s3;
 
@@ -11,7 +12,7 @@ use std::process::Stdio;
 
 use serde_json::{Value, json};
 
-use crate::backup::run_line;
+use crate::backup::{format_source_option, run_line};
 use crate::cluster::DevCluster;
 use crate::http::{HttpClient, get_array, get_string};
 use crate::process::{ChildGuard, PROGRAM, wait_until};
@@ -40,6 +41,11 @@ fn put_volume(client: &HttpClient, bucket: &str, key: &str, volume_id: u64) -> u
     let fields =
         json!({"locations": build_locations(volume_id), "metadata": {"origin": volume_id.to_string()}});
     client.put_object(bucket, key, fields).expect_version()
+}
+
+fn get_volume(client: &HttpClient, bucket: &str, key: &str) -> Option<u64> {
+    let response = client.get_object(bucket, key);
+    (response.status != 404).then(|| response.expect_success()["locations"][0]["volume_id"].as_u64().unwrap())
 }
 
 /// Returns a time after every finished write, and before every later one.
@@ -102,7 +108,8 @@ fn restore_versions_and_settings_into_an_empty_cluster_with_two_processes_that_r
     client
         .call_operation("update_bucket", json!({"bucket": "history", "quota": {"max_objects": 1}}))
         .expect_success();
-    let run_process = |cluster, command, index| {
+    let restore = format!("restore {}", format_source_option(&source));
+    let run_process = |cluster, command: &str, index| {
         run_line(cluster, &format!("{command} {location} --process-count 2 --process-index {index}"))
     };
     assert_eq!(run_process(&source, "backup", 0).expect_json()["is_complete"], false);
@@ -117,9 +124,9 @@ fn restore_versions_and_settings_into_an_empty_cluster_with_two_processes_that_r
         402
     );
     assert_eq!(run_line(&target, "bucket list").expect_json()["buckets"], json!([]));
-    (0..2).for_each(|index| drop(run_process(&target, "restore", index).expect_success()));
+    (0..2).for_each(|index| drop(run_process(&target, &restore, index).expect_success()));
     assert_eq!(read_contents(&target), expected);
-    assert_eq!(run_line(&target, &format!("restore {location}")).expect_json()["unchanged_count"], 402);
+    assert_eq!(run_line(&target, &format!("{restore} {location}")).expect_json()["unchanged_count"], 402);
     let buckets = run_line(&target, "bucket list").expect_json();
     assert_eq!(
         Vec::from_iter(get_array(&buckets["buckets"]).iter().map(|bucket| &bucket["name"])),
@@ -142,7 +149,7 @@ fn restore_versions_and_settings_into_an_empty_cluster_with_two_processes_that_r
 
     // A second run appends the changes since the first.
     assert_eq!(run_line(&source, &format!("backup {location}")).expect_json()["is_complete"], true);
-    run_line(&target, &format!("restore {location}")).expect_failure(4, "restore into an empty cluster");
+    run_line(&target, &format!("{restore} {location}")).expect_failure(4, "restore into an empty cluster");
     run_line(&target, &format!("backup {location}")).expect_failure(2, "has a backup of cluster");
 }
 
@@ -193,10 +200,16 @@ fn merge_small_change_files_and_start_a_new_scan_after_a_gap() {
     put_volume(&client, "history", "key-0", 100);
     let gap_time = mark_time();
     states.push((run_backup()["end_time"].clone(), read_contents(&source)));
-    for (time, expected) in states {
+    for ((time, expected), is_released) in states.into_iter().zip([true, true, false]) {
         let target = DevCluster::start(3);
         run_line(&target, &format!("restore {location} --as-of {gap_time}")).expect_failure(2, ", or from");
-        run_line(&target, &format!("restore {location} --as-of {}", get_string(&time))).expect_success();
+        let mut restore =
+            format!("restore {location} --as-of {} {}", get_string(&time), format_source_option(&source));
+        if is_released {
+            run_line(&target, &restore).expect_failure(4, "was released");
+            restore += " --assume-bytes-exist";
+        }
+        run_line(&target, &restore).expect_success();
         assert_eq!(read_contents(&target), expected);
     }
 }

@@ -17,8 +17,10 @@ fn refuse_a_damaged_incomplete_or_expired_backup_before_any_write() {
     let (client, location) = (source.connect_http(0), directory.path().join("backup"));
     run_line(&source, "bucket create photos --stripe-count 4").expect_success();
     (0..40).for_each(|number| _ = put_volume(&client, "photos", &format!("key-{number}"), number));
-    let (backup, restore) =
-        (format!("backup {}", location.display()), format!("restore {}", location.display()));
+    let (backup, restore) = (
+        format!("backup {}", location.display()),
+        format!("restore --without-source-inventory {}", location.display()),
+    );
     run_line(&source, &backup).expect_success();
     put_volume(&client, "photos", "key-0", 100);
     run_line(&source, &backup).expect_success();
@@ -78,4 +80,43 @@ fn refuse_a_damaged_incomplete_or_expired_backup_before_any_write() {
     assert_eq!(run_line(&target, "bucket list").expect_json()["buckets"], json!([]));
     run_line(&target, &format!("{restore}-expired --assume-bytes-exist")).expect_success();
     assert_eq!(read_contents(&target), source_contents);
+}
+
+#[test]
+fn refuse_a_backup_or_an_export_in_another_cluster_without_the_inventory_or_after_a_release() {
+    let (source, target, directory) =
+        (DevCluster::start(3), DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, location) = (source.connect_http(0), directory.path().display());
+    run_line(&source, "bucket create photos").expect_success();
+    put_volume(&client, "photos", "key", 1);
+    // As on a host without the inventory.
+    let run_elsewhere = |line: &str| {
+        let mut command = source.build_client_command(PROGRAM);
+        crate::process::run_command(command.env_remove("ZONEMETA_INVENTORY").args(line.split(' ')))
+    };
+    run_elsewhere(&format!("backup {location}")).expect_success();
+    let export = run_elsewhere("export -").expect_success();
+    run_line(&source, &format!("admin advance-epoch --version-floor {}", 20_u64 << 45)).expect_success();
+    let source_version = put_volume(&client, "photos", "key", 2);
+    run_line(&target, &format!("restore {location}")).expect_failure(2, "--source-inventory is required");
+
+    let holds = run_line(&source, "admin holds list").expect_json()["holds"].take();
+    for hold_id in get_array(&holds).iter().map(|hold| &hold["hold_id"]) {
+        let response = client
+            .call_operation("release_garbage_hold", json!({"hold_id": hold_id, "accept_data_loss": true}));
+        assert!(response.check_success().is_err_and(|error| error.contains("must be recorded")));
+        let release = format!("admin holds release {hold_id} --accept-data-loss");
+        run_elsewhere(&release).expect_failure(4, "--inventory");
+        run_line(&source, &release).expect_success();
+    }
+    wait_until(|| {
+        (list_garbage_volumes(&client, "photos") == [1]).then_some(()).ok_or("no garbage".to_owned())
+    });
+    let source_option = format_source_option(&source);
+    let restore = format!("restore {location} {source_option}");
+    run_line(&target, &restore).expect_failure(4, "was released");
+    crate::backup::import_text(&target, export, &source_option).expect_failure(4, "was released");
+    assert_eq!(run_line(&target, "bucket list").expect_json()["buckets"], json!([]));
+    run_line(&target, &format!("{restore} --assume-bytes-exist")).expect_success();
+    assert!(put_volume(&target.connect_http(0), "photos", "key", 3) > source_version);
 }

@@ -88,6 +88,9 @@ fn back_up_to_an_s3_server_and_restore_from_it() {
         server.build_command(&target, &format!("restore {location}")).env("AWS_SECRET_ACCESS_KEY", "wrong"),
     )
     .expect_failure(1, "cannot read backup.json");
-    run_command(&mut server.build_command(&target, &format!("restore {location}"))).expect_success();
+    run_command(
+        &mut server.build_command(&target, &format!("restore {location} --without-source-inventory")),
+    )
+    .expect_success();
     assert_eq!(read_contents(&target), read_contents(&source));
 }

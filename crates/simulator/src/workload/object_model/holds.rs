@@ -30,7 +30,7 @@ impl HoldWorkload {
             _ => None,
         });
         let request = match (hold_ids.nth(random.draw_index(3)), random.draw_index(4)) {
-            (Some(hold_id), 0) => HoldRequest::Release { hold_id },
+            (Some(hold_id), 0) => HoldRequest::Release { hold_id, is_recorded: true },
             (Some(hold_id), 1..3) => HoldRequest::Renew { hold_id, is_final: random.draw_bool(0.5) },
             _ => {
                 self.creation_count += 1;
@@ -75,7 +75,7 @@ impl World {
                 return Err(format!("the shards have not confirmed the release of all holds: {listing:?}"));
             }
             for hold in holds {
-                self.fetch_output(HoldRequest::Release { hold_id: hold.hold_id }.into())?;
+                self.fetch_output(HoldRequest::Release { hold_id: hold.hold_id, is_recorded: true }.into())?;
             }
             self.run_until(self.get_time() + SECOND / 4, |_| false)?;
         }
