@@ -73,7 +73,7 @@ func (connection *connection) waitUntilOpen(ctx context.Context, timeout time.Du
 	case <-connection.opened:
 	case <-connection.ctx.Done():
 	case <-waitContext.Done():
-		return connection.buildError(false, waitContext.Err().Error())
+		return connection.buildError(false, "it has not accepted StreamCalls: "+waitContext.Err().Error())
 	}
 	return nil
 }

@@ -41,6 +41,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Full disks, and the checkpoint livelock](full-disks.md)
 - [Garbage holds](garbage-holds.md)
 - [Garbage collection](garbage.md)
+- [The Go module and the asyncio client](go-and-asyncio-clients.md)
 - [gRPC, Python, the dashboard and backups](interfaces.md)
 - [The I/O scheduler](io-scheduler.md)
 - [Running hundreds of real nodes](large-clusters.md)

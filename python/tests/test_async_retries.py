@@ -10,6 +10,7 @@ import pytest
 
 import zonemeta
 from conftest import TIMEOUT_S
+from zonemeta.permit_queue import PermitQueue
 from zonemeta.stream_codec import METHOD_PATH, REFLECTION_PATH, SCHEMA_REQUESTS, StreamCodec
 
 
@@ -36,6 +37,7 @@ class MockNode(grpc.GenericRpcHandler):
             yield self.schema[index]
 
     async def serve_calls(self, requests, context):
+        await context.send_initial_metadata(())
         async for data in requests:
             request, step = self.codec._request_type.FromString(data), self.script[: len(self.requests) + 1][-1]
             self.requests.append(request.delete_object)
@@ -135,3 +137,19 @@ def test_report_an_unknown_outcome_for_a_write_in_progress_at_the_close(schema):
             await call
 
     asyncio.run(run_call())
+
+
+@pytest.mark.parametrize("is_granted", [False, True])
+def test_keep_the_permit_count_when_a_waiter_is_cancelled(is_granted):
+    async def cancel_waiter():
+        permits = PermitQueue(1)
+        assert await permits.acquire_permit(0)
+        waiter = asyncio.create_task(permits.acquire_permit(TIMEOUT_S))
+        await asyncio.sleep(0)
+        steps = [permits.release_permit, waiter.cancel]
+        for step in steps if is_granted else reversed(steps):
+            step()
+        await asyncio.wait([waiter])
+        assert [await permits.acquire_permit(0) for _ in range(2)] == [True, False]
+
+    asyncio.run(cancel_waiter())

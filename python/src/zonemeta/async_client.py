@@ -9,6 +9,7 @@ from typing import Any, Self, TypeVar
 from zonemeta.base_client import BaseClient
 from zonemeta.calls import Call, Listing
 from zonemeta.errors import build_error
+from zonemeta.permit_queue import PermitQueue
 from zonemeta.retry import RetrySchedule
 
 # The operations on one key. Listings use HTTP, because a page would delay the other calls of the stream.
@@ -45,7 +46,7 @@ class AsyncClient(BaseClient):
             raise ValueError(f"max_call_count is {max_call_count}; expected 1 to {MAX_CALL_COUNT}")
         super().__init__(endpoints, credentials, timeout_s, attempt_timeout_s, pool_size)
         self._streams = AsyncTransport(endpoints, credentials, attempt_timeout_s, self._response_margin_s)
-        self._max_call_count, self._permits = max_call_count, asyncio.Semaphore(max_call_count)
+        self._max_call_count, self._permits = max_call_count, PermitQueue(max_call_count)
         # It starts a thread only if none is idle.
         self._executor = ThreadPoolExecutor(max_call_count, "zonemeta-http")
         self._is_closed = False
@@ -65,33 +66,24 @@ class AsyncClient(BaseClient):
 
     async def _execute_call(self, call: Call[T]) -> T:
         schedule = RetrySchedule(call.requests, self._timeout_s + call.wait_s)
-        if await self._acquire_permit(schedule):
-            try:
-                while schedule.unfinished:
-                    if (delay_s := schedule.record_results(await self._send_attempt(call, schedule))) is None:
-                        break
-                    await asyncio.sleep(delay_s)
-                    if not schedule.update_remaining_time():
-                        break
-            finally:
-                self._permits.release()
-        else:
-            message = f"calls in progress stayed at max_call_count, {self._max_call_count}"
-            schedule.record_results([build_error("retry_later", message) for _ in call.requests])
+        # A call that started near its deadline would add load, and end with an unknown outcome.
+        has_permit = await self._permits.acquire_permit(self._timeout_s / 2)
+        try:
+            if not (has_permit and schedule.update_remaining_time()):
+                message = f"the call has waited too long for one of max_call_count, {self._max_call_count}"
+                schedule.record_results([build_error("retry_later", message) for _ in call.requests])
+            elif call.requests:
+                await self._repeat_attempts(call, schedule)
+        finally:
+            if has_permit:
+                self._permits.release_permit()
         return call.get_result()
 
-    async def _acquire_permit(self, schedule: RetrySchedule) -> bool:
-        if not self._permits.locked():
-            return await self._permits.acquire()
-        # A call that started near its deadline would add load, and end with an unknown outcome.
-        try:
-            async with asyncio.timeout(self._timeout_s / 2):
-                await self._permits.acquire()
-        except TimeoutError:
-            return False
-        if not (has_time := schedule.update_remaining_time()):
-            self._permits.release()
-        return has_time
+    async def _repeat_attempts(self, call: Call[Any], schedule: RetrySchedule) -> None:
+        while (delay_s := schedule.record_results(await self._send_attempt(call, schedule))) is not None:
+            await asyncio.sleep(delay_s)
+            if not schedule.update_remaining_time():
+                return
 
     async def _send_attempt(self, call: Call[Any], schedule: RetrySchedule) -> list[Any]:
         requests, remaining_s = schedule.unfinished, schedule.remaining_s

@@ -5,13 +5,14 @@ import os
 import random
 import time
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 from zonemeta.call_stream import CallStream, StreamSettings
 from zonemeta.endpoint_selector import EndpointSelector
-from zonemeta.errors import OutcomeUnknown, RetryLater, build_error
-from zonemeta.grpc_channels import load_channel_credentials
-from zonemeta.transport import MAX_ATTEMPT_TIMEOUT_S
+from zonemeta.errors import OutcomeUnknown, RetryLater
+from zonemeta.fork_guard import call_openssl
+from zonemeta.transport import MAX_ATTEMPT_TIMEOUT_S, load_credentials
 
 # Limits the rate of dials to an endpoint that refuses them.
 MIN_DIAL_INTERVAL_S = 0.1
@@ -29,26 +30,29 @@ class AsyncTransport:
         random.shuffle(self._addresses)
         self._selector = EndpointSelector(len(endpoints))
         self._attempt_timeout_s = min(attempt_timeout_s, MAX_ATTEMPT_TIMEOUT_S)
-        self._settings = StreamSettings(load_channel_credentials(credentials), attempt_timeout_s, response_margin_s)
+        context = None if credentials is None else call_openssl(lambda: load_credentials(Path(credentials)))
+        if context is not None:
+            context.set_alpn_protocols(["h2"])
+        self._settings = StreamSettings(context, attempt_timeout_s, response_margin_s)
         self._streams: dict[int, CallStream] = {}
 
     async def close(self) -> None:
         for stream in self._streams.values():
-            stream.abort(build_error("outcome_unknown", "the client is closed"))
+            stream.abort("the client is closed")
         await asyncio.gather(*self._settings.tasks, return_exceptions=True)
 
     async def send_request(self, operation: str, body: Mapping[str, Any], remaining_s: float) -> Any:
         """Returns a body or an `Error`."""
         index, sent_at, timeout_s = self._selector.index, time.monotonic(), min(remaining_s, self._attempt_timeout_s)
         stream = self._streams.get(index)
-        if stream is None or (stream.failure is not None and sent_at - stream.opened_at >= MIN_DIAL_INTERVAL_S):
+        if stream is None or (stream.failure_reason and sent_at - stream.opened_at >= MIN_DIAL_INTERVAL_S):
             stream = self._streams[index] = CallStream(self._addresses[index], self._settings)
         result, now = await stream.start_call(operation, body, timeout_s), time.monotonic()
         if not isinstance(result, RetryLater | OutcomeUnknown):
             self._selector.record_service(index, now)
             return result
         # A node that is cut off answers only near the end of `timeout_s`.
-        if stream.failure is not None or now - sent_at >= timeout_s / 2:
+        if stream.failure_reason or now - sent_at >= timeout_s / 2:
             self._selector.record_unresponsive(index, sent_at, now)
         if self._selector.index == index:
             self._selector.leave_endpoint(index, now)

@@ -1,16 +1,22 @@
 """One connection and its `StreamCalls` stream, which the tasks of an event loop share."""
 
 import asyncio
+import contextlib
 import itertools
+import random
+import socket
+import ssl
 import time
+from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any
+from urllib.parse import urlsplit
 
-import grpc
+from h2.exceptions import H2Error
 
-from zonemeta.errors import Error, OutcomeUnknown, build_error
-from zonemeta.grpc_channels import convert_stream_error, open_channel
+from zonemeta.errors import Error, build_error
+from zonemeta.grpc_connection import GrpcConnection
 from zonemeta.stream_codec import (
     DECODE_ERRORS,
     METHOD_PATH,
@@ -20,15 +26,26 @@ from zonemeta.stream_codec import (
     decode_result,
 )
 
-# Outlasts a call, so that a slow name server does not fail every dial.
-CONNECT_TIMEOUT_S = 20
+# The server starts on the first requests of a burst while the client encodes the others.
+MAX_WRITE_BYTES = 16 << 10
+# A host name that cannot be encoded raises UnicodeError.
+STREAM_ERRORS = (OSError, UnicodeError, H2Error, *DECODE_ERRORS)
+
+
+async def fetch_codec(connection: GrpcConnection) -> StreamCodec:
+    connection.start_call(REFLECTION_PATH)
+    await connection.send_messages(SCHEMA_REQUESTS, is_last=True)
+    responses: list[bytes] = []
+    while len(responses) < len(SCHEMA_REQUESTS) or connection.end_reason is None:
+        responses += await connection.receive_messages()
+    return StreamCodec(responses)
 
 
 @dataclass
 class StreamSettings:
     """What the streams of one client share."""
 
-    credentials: grpc.ChannelCredentials | None
+    tls_context: ssl.SSLContext | None
     attempt_timeout_s: float
     response_margin_s: float
     codec: StreamCodec | None = None
@@ -50,14 +67,15 @@ class CallStream:
     """After its first failure, it executes no further call."""
 
     def __init__(self, address: str, settings: StreamSettings) -> None:
-        self.failure: Error | None = None
+        self.failure_reason: str | None = None
         self.opened_at = time.monotonic()
         self._address, self._settings, self._loop = address, settings, asyncio.get_running_loop()
         self._is_connected = False
         self._call_ids = itertools.count()
         # A cancelled call stays until its response or its timer, so that it can reveal a silent endpoint.
         self._calls: dict[int, PendingCall] = {}
-        self._unsent_ids: asyncio.Queue[int] = asyncio.Queue()
+        self._unsent_ids: deque[int] = deque()
+        self._has_unsent_calls = asyncio.Event()
         # Since when a call has waited without any response arriving.
         self._silent_since = self.opened_at
         self._task = self._loop.create_task(self._run_stream())
@@ -71,27 +89,29 @@ class CallStream:
         if not self._calls:
             self._silent_since = now
         self._calls[call_id] = PendingCall(operation, body, now + timeout_s, result, timer)
-        if self.failure is None:
-            self._unsent_ids.put_nowait(call_id)
+        if self.failure_reason is None:
+            self._unsent_ids.append(call_id)
+            self._has_unsent_calls.set()
         else:
-            self._fail_call(call_id, self.failure)
+            self._fail_call(call_id, self.failure_reason)
         return result
 
-    def abort(self, failure: Error) -> None:
-        """`failure` is the result of the calls that were sent."""
-        if self.failure is None:
-            self._fail_stream(failure)
+    def abort(self, reason: str) -> None:
+        if self.failure_reason is None:
+            self._fail_stream(reason)
             self._task.cancel()
 
-    def _fail_stream(self, failure: Error) -> None:
-        self.failure = self.failure or failure
+    def _fail_stream(self, reason: str) -> None:
+        self.failure_reason = self.failure_reason or reason
         for call_id in list(self._calls):
-            self._fail_call(call_id, self.failure)
+            self._fail_call(call_id, self.failure_reason)
 
-    def _fail_call(self, call_id: int, failure: Error) -> None:
-        is_unsent = isinstance(failure, OutcomeUnknown) and not self._calls[call_id].is_sent
-        # Each call raises an exception of its own, with its own traceback.
-        self._finish_call(call_id, build_error("retry_later" if is_unsent else failure.code, failure.message))
+    def _fail_call(self, call_id: int, reason: str) -> None:
+        if self._calls[call_id].is_sent:
+            error = build_error("outcome_unknown", f"no valid response from {self._address}: {reason}")
+        else:
+            error = build_error("retry_later", f"cannot send to {self._address}: {reason}")
+        self._finish_call(call_id, error)
 
     def _finish_call(self, call_id: int, result: Any) -> None:
         call = self._calls.pop(call_id)
@@ -100,60 +120,81 @@ class CallStream:
             call.result.set_result(result)
 
     def _expire_call(self, call_id: int) -> None:
-        failure, now = build_error("outcome_unknown", f"no response from {self._address}: timed out"), time.monotonic()
-        self._fail_call(call_id, failure)
+        self._fail_call(call_id, "timed out")
         # The other calls then fail over at once, and the next connection can use another address of the name.
-        if self._is_connected and now - self._silent_since >= self._settings.attempt_timeout_s / 2:
-            self.abort(failure)
+        if self._is_connected and time.monotonic() - self._silent_since >= self._settings.attempt_timeout_s / 2:
+            self.abort("timed out")
 
     async def _run_stream(self) -> None:
-        reason, channel = "the stream has ended", None
+        reason = "the stream was cancelled"
         try:
-            channel = open_channel(grpc.aio, self._address, self._settings.credentials)
-            codec = await self._connect_channel(channel)
+            connection, codec = await self._connect_endpoint()
             self._is_connected, self._silent_since = True, time.monotonic()
-            stream = channel.stream_stream(METHOD_PATH)()
-            sender = self._loop.create_task(self._send_requests(stream, codec))
+            sender = self._loop.create_task(self._send_requests(connection, codec))
             try:
-                while (data := await stream.read()) is not grpc.aio.EOF:
-                    self._handle_response(codec.parse_response(data))
+                while True:
+                    for data in await connection.receive_messages():
+                        self._handle_response(codec.parse_response(data))
             finally:
                 sender.cancel()
-        except grpc.RpcError as error:
-            self._fail_stream(convert_stream_error(self._address, error))
-        except DECODE_ERRORS as error:
+                connection.close()
+        except STREAM_ERRORS as error:
             reason = repr(error)
         finally:
-            self._fail_stream(build_error("outcome_unknown", f"no valid response from {self._address}: {reason}"))
-            if channel is not None:
-                await channel.close()
+            self._fail_stream(reason)
 
-    async def _connect_channel(self, channel: Any) -> StreamCodec:
-        """Returns once the server has answered, so that a call to an unreachable one counts as unsent."""
-        requests = SCHEMA_REQUESTS if self._settings.codec is None else SCHEMA_REQUESTS[:1]
-        stream = channel.stream_stream(REFLECTION_PATH)(iter(requests), timeout=CONNECT_TIMEOUT_S)
-        responses = [data async for data in stream]
-        self._settings.codec = self._settings.codec or StreamCodec(responses)
-        return self._settings.codec
+    async def _connect_endpoint(self) -> tuple[GrpcConnection, StreamCodec]:
+        """Tries the addresses in a random order. The lookup outlasts a call, so a slow name server fails no dial."""
+        endpoint = urlsplit(f"//{self._address}")
+        host, port = endpoint.hostname, endpoint.port or (443 if self._settings.tls_context else 80)
+        addresses = await self._loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        *other_ips, last_ip = (str(address[4][0]) for address in random.sample(addresses, len(addresses)))
+        for ip in other_ips:
+            with contextlib.suppress(*STREAM_ERRORS):
+                return await self._connect_address(ip, port, host)
+        return await self._connect_address(last_ip, port, host)
 
-    async def _send_requests(self, stream: Any, codec: StreamCodec) -> None:
-        while True:
-            call = self._calls.get(call_id := await self._unsent_ids.get())
-            if call is None:
+    async def _connect_address(self, ip: str, port: int, host: str | None) -> tuple[GrpcConnection, StreamCodec]:
+        """Returns once the server has accepted the stream, so that a call to an unreachable one counts as unsent."""
+        context = self._settings.tls_context
+        with contextlib.ExitStack() as cleanup:
+            async with asyncio.timeout(self._settings.attempt_timeout_s):
+                host_name = None if context is None else host
+                reader, writer = await asyncio.open_connection(ip, port, ssl=context, server_hostname=host_name)
+                connection = GrpcConnection(reader, writer, self._address)
+                cleanup.callback(connection.close)
+                codec = self._settings.codec = self._settings.codec or await fetch_codec(connection)
+                connection.start_call(METHOD_PATH)
+                while not connection.is_accepted:
+                    await connection.receive_messages()
+            cleanup.pop_all()
+        return connection, codec
+
+    async def _send_requests(self, connection: GrpcConnection, codec: StreamCodec) -> None:
+        # After a failure, the reader still handles the responses that precede it.
+        with contextlib.suppress(OSError, H2Error):
+            while True:
+                await self._has_unsent_calls.wait()
+                await connection.send_messages(self._take_messages(codec))
+                await asyncio.sleep(0)
+
+    def _take_messages(self, codec: StreamCodec) -> list[bytes]:
+        messages, size_bytes, now = [], 0, time.monotonic()
+        while self._unsent_ids and size_bytes < MAX_WRITE_BYTES:
+            if (call := self._calls.get(call_id := self._unsent_ids.popleft())) is None:
                 continue
             if call.result.cancelled():
                 self._finish_call(call_id, None)
-                continue
-            message = codec.encode_request(call_id, call.operation, call.body, call.deadline - time.monotonic())
-            if isinstance(message, Error):
+            elif isinstance(
+                message := codec.encode_request(call_id, call.operation, call.body, call.deadline - now), Error
+            ):
                 self._finish_call(call_id, message)
-                continue
-            call.is_sent = True
-            try:
-                await stream.write(message)
-            except (grpc.RpcError, asyncio.InvalidStateError):
-                # The reader gets the stream's status, after the responses that precede it.
-                return
+            else:
+                call.is_sent, size_bytes = True, size_bytes + len(message)
+                messages.append(message)
+        if not self._unsent_ids:
+            self._has_unsent_calls.clear()
+        return messages
 
     def _handle_response(self, response: Any) -> None:
         if (call := self._calls.get(response.call_id)) is not None:

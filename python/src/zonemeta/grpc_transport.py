@@ -4,13 +4,13 @@ import os
 import random
 import time
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 import grpc
 
 from zonemeta.endpoint_selector import EndpointSelector
 from zonemeta.errors import Error, OutcomeUnknown, RetryLater, build_error
-from zonemeta.grpc_channels import convert_stream_error, load_channel_credentials, open_channel
 from zonemeta.stream_codec import (
     DECODE_ERRORS,
     METHOD_PATH,
@@ -21,21 +21,30 @@ from zonemeta.stream_codec import (
 )
 from zonemeta.transport import MAX_ATTEMPT_TIMEOUT_S
 
+CHANNEL_OPTIONS = (("grpc.max_reconnect_backoff_ms", 1000), ("grpc.enable_http_proxy", 0))
+
 
 class StreamEndpoint:
     def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
         self.address = address
-        self.channel = open_channel(grpc, address, credentials)
+        if credentials is None:
+            self.channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
+        else:
+            self.channel = grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)
 
     def fetch_codec(self, timeout_s: float) -> StreamCodec:
-        return StreamCodec(self.channel.stream_stream(REFLECTION_PATH)(iter(SCHEMA_REQUESTS), timeout=timeout_s))
+        method: Any = self.channel.stream_stream(REFLECTION_PATH)
+        return StreamCodec(method(iter(SCHEMA_REQUESTS), timeout=timeout_s))
 
 
 class GrpcTransport:
     def __init__(
         self, endpoints: Sequence[str], credentials: str | os.PathLike[str] | None, response_margin_s: float
     ) -> None:
-        channel_credentials = load_channel_credentials(credentials)
+        channel_credentials = None
+        if credentials is not None:
+            files = (Path(credentials, name).read_bytes() for name in ("ca.pem", "key.pem", "certificate.pem"))
+            channel_credentials = grpc.ssl_channel_credentials(*files)
         self._endpoints = [StreamEndpoint(address, channel_credentials) for address in endpoints]
         random.shuffle(self._endpoints)
         self._selector = EndpointSelector(len(endpoints))
@@ -83,13 +92,16 @@ class GrpcTransport:
                 results[call_id] = message
             else:
                 messages.append(message)
-        method = endpoint.channel.stream_stream(METHOD_PATH)
+        method: Any = endpoint.channel.stream_stream(METHOD_PATH)
         stream, reason = method(iter(messages), timeout=timeout_s + self._response_margin_s), "the stream has ended"
         try:
             for response in map(codec.parse_response, stream):
                 results[response.call_id] = decode_result(response, *calls[response.call_id])
         except grpc.RpcError as error:
-            return convert_stream_error(endpoint.address, error)
+            # A server of an earlier release has executed nothing.
+            if stream.code() == grpc.StatusCode.UNIMPLEMENTED:
+                return build_error("retry_later", f"{endpoint.address} lacks StreamCalls; upgrade it")
+            reason = str(error)
         except DECODE_ERRORS as error:
             reason = str(error)
         finally:

@@ -3,27 +3,29 @@
 The message types come from the server's reflection service, so the package has no generated code.
 """
 
-from collections.abc import Iterable, Mapping
-from datetime import UTC
+import functools
+from collections.abc import Callable, Iterable, Mapping
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
 import msgspec
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
-from google.protobuf.descriptor import FieldDescriptor
+from google.protobuf.descriptor import Descriptor, FieldDescriptor
 from google.protobuf.message import DecodeError
 from grpc_reflection.v1alpha import reflection_pb2
 
 from zonemeta.errors import Error, build_error
 from zonemeta.responses import convert_result
+from zonemeta.types import Location
 
 METHOD_PATH = "/zonemeta.v1.Metadata/StreamCalls"
 REFLECTION_PATH = "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"
+SCHEMA_FILE = "zonemeta/v1/metadata.proto"
 SCHEMA_REQUESTS = [
     reflection_pb2.ServerReflectionRequest(file_by_filename=name).SerializeToString()
-    for name in ("google/protobuf/timestamp.proto", "zonemeta/v1/metadata.proto")
+    for name in ("google/protobuf/timestamp.proto", SCHEMA_FILE)
 ]
-# The API has these as hexadecimal strings.
-BYTES_FIELDS = ("checksum", "blob_id")
+EPOCH = datetime.fromtimestamp(0, UTC)
 # A larger message would end the stream, and so fail the other calls.
 MAX_REQUEST_BYTES = 4 << 20
 # What a malformed schema or response raises.
@@ -32,12 +34,14 @@ DECODE_ERRORS = (DecodeError, msgspec.DecodeError, LookupError)
 
 class StreamCodec:
     def __init__(self, schema_responses: Iterable[bytes]) -> None:
-        """Takes the responses to `SCHEMA_REQUESTS`. Raises `KeyError` for a server of an earlier release."""
+        """Takes the responses to `SCHEMA_REQUESTS`. Raises one of `DECODE_ERRORS` if they lack the messages."""
         pool = descriptor_pool.DescriptorPool()
         for data in schema_responses:
             response = reflection_pb2.ServerReflectionResponse.FromString(data).file_descriptor_response
             for file in response.file_descriptor_proto:
                 pool.Add(descriptor_pb2.FileDescriptorProto.FromString(file))
+        if "CallRequest" not in pool.FindFileByName(SCHEMA_FILE).message_types_by_name:
+            raise LookupError("the server lacks StreamCalls; upgrade it")
         self._request_type: Any
         self._request_type, self._response_type = (
             message_factory.GetMessageClass(pool.FindMessageTypeByName(f"zonemeta.v1.{name}"))
@@ -46,7 +50,8 @@ class StreamCodec:
 
     def encode_request(self, call_id: int, operation: str, body: Mapping[str, Any], timeout_s: float) -> bytes | Error:
         try:
-            fields = {**encode_value("", body), "timeout_ms": max(round(timeout_s * 1000), 1)}
+            fields = encode_fields(body)
+            fields["timeout_ms"] = max(round(timeout_s * 1000), 1)
             data: bytes = self._request_type(call_id=call_id, **{operation: fields}).SerializeToString()
         except (ValueError, TypeError, AttributeError) as error:
             return build_error("invalid_argument", f"{operation} has an invalid field: {error}")
@@ -68,35 +73,73 @@ def decode_result(response: Any, operation: str, body: Mapping[str, Any]) -> dic
     return convert_result(body, {name: result} if name == "error" else result)
 
 
-def encode_value(name: str, value: Any) -> Any:
-    """Converts a value of the API to an argument of a message's constructor."""
-    if name in BYTES_FIELDS:
-        try:
-            return bytes.fromhex(value)
-        except ValueError:
-            raise ValueError(f"{name} is {value!r}; expected hexadecimal digits") from None
-    if name in ("locations", "parts"):
-        return [encode_value("", msgspec.to_builtins(item)) for item in value]
+def encode_bytes(name: str, value: str) -> bytes:
+    try:
+        return bytes.fromhex(value)
+    except ValueError:
+        raise ValueError(f"{name} is {value!r}; expected hexadecimal digits") from None
+
+
+def encode_fields(body: Mapping[str, Any]) -> dict[str, Any]:
+    """Returns the arguments of a request's constructor, which skips those that are None."""
+    fields = dict(body)
+    if "checksum" in body:
+        fields["checksum"] = encode_bytes("checksum", body["checksum"])
+    if "locations" in body:
+        fields["locations"] = [
+            {
+                "volume_id": item.volume_id,
+                "blob_id": encode_bytes("blob_id", item.blob_id),
+                "offset": item.offset,
+                "length": item.length,
+            }
+            for item in body["locations"]
+        ]
+    if "parts" in body:
+        fields["parts"] = [encode_fields(msgspec.structs.asdict(part)) for part in body["parts"]]
     # A repeated field would take each character as an element.
-    if name == "remove" and isinstance(value, str):
-        raise TypeError(f"remove is {value!r}; expected a list of names")
-    if name == "":
-        return {field: encode_value(field, item) for field, item in value.items() if item is not None}
-    return value
+    if isinstance(body.get("remove"), str):
+        raise TypeError(f"remove is {body['remove']!r}; expected a list of names")
+    return fields
 
 
 def decode_message(message: Any) -> dict[str, Any]:
-    fields = (field for field in message.DESCRIPTOR.fields if not field.has_presence or message.HasField(field.name))
-    return {field.name: decode_field(field, getattr(message, field.name)) for field in fields}
+    return {
+        name: getattr(message, name) if decode_field is None else decode_field(getattr(message, name))
+        for name, has_presence, decode_field in list_field_decoders(message.DESCRIPTOR)
+        if not has_presence or message.HasField(name)
+    }
 
 
-def decode_field(field: FieldDescriptor, value: Any) -> Any:
-    if isinstance(value, bytes):
-        return value.hex()
-    if field.enum_type is not None:
-        return field.enum_type.values_by_number[value].name.lower()
-    if field.message_type is None:
-        return value
-    if field.message_type.full_name == "google.protobuf.Timestamp":
-        return value.ToDatetime(UTC)
-    return dict(value) if isinstance(value, Mapping) else [*map(decode_message, value)]
+@functools.lru_cache
+def list_field_decoders(descriptor: Descriptor) -> list[tuple[str, bool, Callable[[Any], Any] | None]]:
+    return [(field.name, field.has_presence, find_field_decoder(field)) for field in descriptor.fields]
+
+
+def find_field_decoder(field: FieldDescriptor) -> Callable[[Any], Any] | None:
+    """Returns None for a value that needs no conversion."""
+    if (enum_type := field.enum_type) is not None:
+        return lambda number: enum_type.values_by_number[number].name.lower()
+    if field.message_type is not None:
+        return MESSAGE_DECODERS.get(field.message_type.name)
+    return bytes.hex if field.type == FieldDescriptor.TYPE_BYTES else None
+
+
+def decode_locations(messages: Iterable[Any]) -> list[Location]:
+    """A record can have thousands, for which `decode_message` is too slow."""
+    return [
+        Location(
+            item.volume_id,
+            item.blob_id.hex(),
+            item.offset if item.HasField("offset") else None,
+            item.length if item.HasField("length") else None,
+        )
+        for item in messages
+    ]
+
+
+MESSAGE_DECODERS: dict[str, Callable[[Any], Any]] = {
+    "Location": decode_locations,
+    "MetadataEntry": dict,
+    "Timestamp": lambda timestamp: EPOCH + timedelta(0, timestamp.seconds, timestamp.nanos // 1000),
+}
