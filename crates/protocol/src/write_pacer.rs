@@ -3,7 +3,7 @@
 //! With one message per `gap`, a delay `d` puts `1 + d / gap` messages into a packet. Each further microsecond
 //! saves fewer packets than the last. `d = 2 × sqrt(gap × max_delay) − gap` stops at the same marginal saving on
 //! every connection. It peaks at `gap = max_delay`, is short on a busy connection, whose packets fill quickly, and
-//! is zero from `gap = 4 × max_delay` on, where waiting would rarely save a packet.
+//! ends at `gap = 2.56 × max_delay`, beyond which waiting would save fewer than a fifth of the packets.
 
 use std::time::Duration;
 
@@ -18,6 +18,9 @@ pub const MAX_CONGESTED_CLIENT_DELAY: Duration = Duration::from_millis(36);
 const SMOOTHING_COUNT: f32 = 16.0;
 /// No `max_delay` that a response can carry delays a connection with this gap.
 const MAX_GAP: Duration = Duration::from_millis(4 * u8::MAX as u64);
+/// A delay below this fraction of the gap is omitted. The average of a sparse connection often falls into that range by
+/// chance, which added to the latency's tail and saved almost no packet.
+const MIN_DELAY_PER_GAP: f32 = 0.25;
 /// A delay is at most the request's timeout divided by this.
 const TIMEOUT_PER_DELAY: u32 = 8;
 
@@ -85,6 +88,9 @@ impl WritePacer {
         }
         let max_delay_ns = u32::from(max_delay_ms).min(timeout_ms / TIMEOUT_PER_DELAY) as f32 * 1e6;
         let delay_ns = 2.0 * (self.average_gap_ns * max_delay_ns).sqrt() - self.average_gap_ns;
+        if delay_ns < MIN_DELAY_PER_GAP * self.average_gap_ns {
+            return Duration::ZERO;
+        }
         Duration::from_nanos(delay_ns.min(max_delay_ns / f32::from(class as u8)) as u64)
     }
 }
@@ -111,8 +117,8 @@ mod tests {
     #[test]
     fn delay_only_where_it_saves_packets() {
         let delays_ms =
-            [0, 1, 4, 16, 36, 64, 300].map(|gap_ms| compute_steady_delay_ms(gap_ms, 16, 500, true));
-        assert_eq!(delays_ms, [0, 7, 12, 16, 12, 0, 0]);
+            [0, 1, 4, 16, 36, 42, 64, 300].map(|gap_ms| compute_steady_delay_ms(gap_ms, 16, 500, true));
+        assert_eq!(delays_ms, [0, 7, 12, 16, 12, 0, 0, 0]);
     }
 
     #[test]
