@@ -74,6 +74,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [One range of versions and IDs per recovery epoch](recovery-epochs.md)
 - [`admin recover` took silence for destruction](recovery-fences.md)
 - [Catch-up by changed rows](recovery.md)
+- [The checks before release 0.4.0](release-0.4.0.md)
 - [CPU per request](request-cpu.md)
 - [The memory of requests](request-memory.md)
 - [Reads that miss every cache](resumable-reads.md)
