@@ -16,8 +16,8 @@ use zonemeta_storage::{File, FileSystem};
 
 use super::check::RollbackCheck;
 use super::{ReplicaKey, is_split_from};
-use crate::membership::Membership;
 use crate::membership::Role;
+use crate::membership::{Membership, ReplicaId};
 use crate::quorum::StandbyPhase;
 use crate::{Replica, ReplicaContext, Standbys};
 
@@ -130,9 +130,9 @@ impl BootMarker {
                 marked.before_split =
                     if previous.range == marked.range { earlier } else { Some(previous.into()) };
             }
-            state
-                .replicas
-                .retain(|key, _| (key.0, key.1.is_standby()) != (shard_id, replica_id.is_standby()));
+            let shard_keys = (shard_id, ReplicaId(0))..=(shard_id, ReplicaId(u64::MAX));
+            let is_replaced = |key: &ReplicaKey, _: &mut _| key.1.is_standby() == replica_id.is_standby();
+            state.replicas.extract_if(shard_keys, is_replaced).for_each(drop);
             state.replicas.insert((shard_id, replica_id), marked);
         }
         self.write_state(&state);
@@ -164,7 +164,10 @@ impl BootMarker {
             return false;
         };
         let state = self.lock_state();
-        let entries = state.replicas.iter().flat_map(|(key, marked)| {
+        // A standby's entry has an empty range, so it covers no other shard.
+        let candidates =
+            if key.1.is_standby() { state.replicas.range(key..=key) } else { state.replicas.range(..) };
+        let entries = candidates.flat_map(|(key, marked)| {
             marked.before_split.as_deref().into_iter().chain([marked]).map(move |marked| (key, marked))
         });
         let mut covering = entries.filter(|&(marked_key, marked)| {
