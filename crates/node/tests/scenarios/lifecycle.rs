@@ -1,38 +1,60 @@
 //! What a change of leader does to the clock of the lifecycle rules.
 
 use zonemeta_protocol::{
-    BucketCommand, BucketId, BucketLayout, BucketRequest, BucketSettings, LifecycleRule, Reply, ShardRequest,
+    BucketCommand, BucketId, BucketLayout, BucketRequest, BucketSettings, LifecycleRule, Position, Reply,
+    ShardRequest,
 };
 
 use crate::harness::*;
 
 const EXPIRY_AGE_S: u32 = 10;
 
+/// Returns a position that the rule covers.
+fn set_expiry_rule(cluster: &mut Cluster) -> Position {
+    let (layout, range) = (BucketLayout::new(BucketId(1), 16), cluster.read_descriptor(SHARD).range);
+    let mut positions = (0..).map(|index| layout.locate_key(&format!("key-{index}")));
+    let position = positions.find(|position| range.contains(position)).unwrap();
+    cluster.wait_for_reconciliation(SHARD, ShardRequest::Get { position: position.clone() });
+    let rule = LifecycleRule { expire_after_s: Some(EXPIRY_AGE_S.into()), ..Default::default() };
+    let settings = BucketSettings { generation: 1, lifecycle_rules: vec![rule], ..Default::default() };
+    let command = BucketCommand::MergeDescriptor(settings.into());
+    cluster.call_leader(SHARD, BucketRequest { position: position.clone(), layout, command }.into()).unwrap();
+    cluster.run_for(2 * SECOND);
+    position
+}
+
+fn put_record(cluster: &mut Cluster, position: &Position) {
+    let mut write = cluster.build_put(SHARD, "key", 1);
+    write.position = position.clone();
+    cluster.sign_write(&mut write);
+    cluster.call_leader(SHARD, ShardRequest::Write(write)).unwrap();
+}
+
+fn has_record(cluster: &mut Cluster, position: &Position) -> bool {
+    let get = ShardRequest::Get { position: position.clone() };
+    matches!(cluster.call_leader(SHARD, get).unwrap(), Reply::Record(Some(_)))
+}
+
+/// The nodes' monotonic clocks start at 1,000 s or more.
+#[test]
+fn count_no_uptime_as_downtime_after_a_restart_of_all_nodes() {
+    let (mut cluster, nodes) = Cluster::start();
+    let position = set_expiry_rule(&mut cluster);
+    nodes.into_iter().for_each(|node_id| cluster[node_id].power_off());
+    nodes.into_iter().for_each(|node_id| cluster[node_id].power_on());
+    cluster.wait_for_leader(SHARD);
+    put_record(&mut cluster, &position);
+    cluster.run_for(2 * EXPIRY_AGE_S * SECOND);
+    assert!(!has_record(&mut cluster, &position));
+}
+
 #[test]
 fn expire_on_time_after_an_outage_with_or_without_a_step_of_the_clocks() {
     for step_ms in [0, 200_000] {
         let (mut cluster, [leader, others @ ..]) = Cluster::start();
-        let (layout, range) = (BucketLayout::new(BucketId(1), 16), cluster.read_descriptor(SHARD).range);
-        let mut positions = (0..).map(|index| layout.locate_key(&format!("key-{index}")));
-        let position = positions.find(|position| range.contains(position)).unwrap();
-        let get = ShardRequest::Get { position: position.clone() };
-        let has_record = |cluster: &mut Cluster| {
-            matches!(cluster.call_leader(SHARD, get.clone()).unwrap(), Reply::Record(Some(_)))
-        };
-        cluster.wait_for_reconciliation(SHARD, get.clone());
-        let rule = LifecycleRule { expire_after_s: Some(EXPIRY_AGE_S.into()), ..Default::default() };
-        let settings = BucketSettings { generation: 1, lifecycle_rules: vec![rule], ..Default::default() };
-        let request = BucketRequest {
-            position: position.clone(),
-            layout,
-            command: BucketCommand::MergeDescriptor(settings.into()),
-        };
-        cluster.call_leader(SHARD, request.into()).unwrap();
-        cluster.run_for(2 * SECOND);
-        let (mut write, written_at) = (cluster.build_put(SHARD, "key", 1), cluster.time);
-        write.position = position;
-        cluster.sign_write(&mut write);
-        cluster.call_leader(SHARD, ShardRequest::Write(write)).unwrap();
+        let position = set_expiry_rule(&mut cluster);
+        let written_at = cluster.time;
+        put_record(&mut cluster, &position);
 
         // The next leader applies the put only after its election.
         cluster.is_waiving_nodes = true;
@@ -46,8 +68,8 @@ fn expire_on_time_after_an_outage_with_or_without_a_step_of_the_clocks() {
         cluster.run_for(SECOND);
         cluster[leader].power_on();
         cluster.run_for(written_at + EXPIRY_AGE_S * SECOND - cluster.time);
-        assert!(has_record(&mut cluster), "step_ms is {step_ms}");
+        assert!(has_record(&mut cluster, &position), "step_ms is {step_ms}");
         cluster.run_for(3 * SECOND);
-        assert!(!has_record(&mut cluster), "step_ms is {step_ms}");
+        assert!(!has_record(&mut cluster, &position), "step_ms is {step_ms}");
     }
 }

@@ -1,5 +1,6 @@
 //! Turns the output of raft-rs into log records and messages, in the order that durability requires.
 
+use zonemeta_protocol::MonotonicTime;
 use zonemeta_storage::StorageResult;
 
 use super::{JobOutput, JobResult, Replica};
@@ -24,6 +25,12 @@ impl Replica {
     pub fn advance(&mut self, context: &mut ReplicaContext) -> StorageResult<usize> {
         let mut proposal_count = 0;
         self.classify_followers(context);
+        // A start creates and replays its replicas before the worker has read a clock.
+        for time in [&mut self.state_received_at, &mut self.received_log_end.1] {
+            if *time == MonotonicTime::default() {
+                *time = context.now.monotonic;
+            }
+        }
         if self.leadership.is_none() && self.received_log_end.0 != self.raft.get_log_end() {
             self.received_log_end = (self.raft.get_log_end(), context.now.monotonic);
         }
