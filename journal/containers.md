@@ -14,6 +14,8 @@ There was no image, and the documents did not say which kind of volume keeps the
 | A plain listener on the frontend's threads | A round of their scheduler takes 100 ms or more under overload, and overload must not cause a restart |
 | **A plain listener with two routes, on its own thread** | Chosen. A connection counts as an unfinished handshake, so the existing limits bound it |
 
+Behind 2,000 silent connections, one probe took 3 s, and the process held 512 of them.
+
 Liveness is the existing `/health/live`, which passes until a worker has reported once and then stopped for 30 s. A startup probe on `/health` would restart a rebuild.
 The headless Service publishes unready pods: otherwise a new node has no name, no peer sends it a heartbeat, and it never becomes ready.
 

@@ -22,6 +22,7 @@ In Go, a batch is a set of streamed calls, so it needs no retry rules of its own
 An attempt counts as sent from the moment its bytes are handed to the connection. Until the server has accepted the stream, nothing is, so an unreachable endpoint gives `retry_later`.
 A sent attempt without a response is always unknown, although the protocol says that a final status with an error code proves otherwise:
 by reading, `grpc.aio` raises a status that it already has before it looks for unread messages. The retry settles the write anyway.
+With the flag for a sent attempt removed, the tests of both clients fail, in Python also the one that pauses a real node and a proxy.
 
 An abandoned attempt keeps its timer. Otherwise callers whose deadlines are shorter than an attempt would never leave a paused endpoint.
 
@@ -57,3 +58,4 @@ The synchronous client's health checks, which pass many hung endpoints in one ca
 ## Testing the module without a module proxy
 
 `go/build` replaces each dependency by Debian's copy, in module mode. A separate module imported the client that way once. No current release of gRPC for Go was available.
+Three runs of its tests under `go/build -race` found no race.
