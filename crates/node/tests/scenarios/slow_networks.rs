@@ -330,3 +330,21 @@ fn relay_over_late_link_if_other_follower_is_down_or_late_too() {
         assert_eq!(frames.len(), expected_frame_count);
     }
 }
+
+#[test]
+fn end_lost_transfer_soon_after_round_trip_recovers() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    cluster.network.delay = 1400 * MILLISECOND;
+    cluster.run_for(20 * SECOND);
+    let rule = cluster.network.hold_messages(SHARD, Kind::TimeoutNow);
+    cluster[leader].start_drain();
+    cluster.wait_for_message(SHARD, Kind::TimeoutNow);
+    cluster.network.remove_rule(rule);
+    cluster.network.delay = Duration::ZERO;
+    let start = cluster.time;
+    cluster.wait_for_message(SHARD, Kind::PreVote);
+    // The timeout at the earlier round trip is 5.8 s.
+    assert!(cluster.time - start < 4 * SECOND, "stepped down after {:?}", cluster.time - start);
+    cluster.assert_acknowledged_values();
+}

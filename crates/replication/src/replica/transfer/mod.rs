@@ -109,6 +109,9 @@ impl Replica {
 
     fn expire_transfer(&mut self, context: &mut ReplicaContext) {
         let now = context.now.monotonic;
+        // The phase may have begun at a round trip or a sync latency of seconds, which has since fallen.
+        let max_deadline = self.compute_phase_deadline(context);
+        self.leadership.as_mut().expect("only a leader transfers").transfer.limit_deadline(max_deadline);
         if let TransferPhase::Draining { deadline, .. } = self.get_transfer_phase()
             && deadline <= now
             && context.view.disk.is_slow

@@ -19,6 +19,12 @@ impl TransferPhase {
         matches!(self, TransferPhase::Ordered { .. })
     }
 
+    pub(super) fn limit_deadline(&mut self, max_deadline: MonotonicTime) {
+        if let TransferPhase::Draining { deadline, .. } | TransferPhase::Ordered { deadline } = self {
+            *deadline = max_deadline.min(*deadline);
+        }
+    }
+
     pub(super) fn enter_phase(&mut self, next: TransferPhase) {
         use TransferPhase::{Draining, Inactive, Ordered};
         assert!(
