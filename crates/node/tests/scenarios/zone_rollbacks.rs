@@ -5,7 +5,8 @@ use zonemeta_protocol::{MIN_WIRE_VERSION, NodeId, ShardChange, WIRE_VERSION};
 use crate::harness::*;
 use crate::moves::move_to_new_node;
 use crate::standbys::{
-    Outage, assert_recovery_without_standbys, list_standbys, start_with_standbys, wait_for_standbys,
+    Outage, assert_recovery_without_standbys, assert_writable_within, list_standbys, start_with_standbys,
+    wait_for_standbys,
 };
 use crate::waits::{list_awaited_nodes, start_six_nodes};
 
@@ -221,4 +222,23 @@ fn serve_when_wiped_standby_has_a_later_descriptor_than_the_restarted_voter() {
     [leader, standbys[0]].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
     assert_recovery_without_standbys(&mut cluster);
     assert_eq!(cluster.get_value(SHARD, "key"), Some(2));
+}
+
+/// The follower and the standby of its zone pass each other a bound that only the wiped zone could satisfy.
+#[test]
+fn serve_when_two_members_of_a_zone_have_the_bound_of_wiped_disks() {
+    let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(|_| ());
+    cluster.network.hold_messages(SHARD, Kind::Append);
+    cluster
+        .network
+        .hold_packets(move |header| header.kind == Kind::StandbyAppend && header.to == standbys[1]);
+    cluster.submit_put(leader, SHARD, "uncommitted", 1);
+    cluster[absent].power_on();
+    cluster.run_for(2 * SECOND);
+    [follower, standbys[1]].into_iter().for_each(|node_id| cluster[node_id].cycle_power());
+    cluster.run_for(3 * SECOND);
+    (cluster.network.delayed_node, cluster.network.delay) = (Some(standbys[0]), 10 * MILLISECOND);
+    [leader, standbys[0]].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    cluster.network.remove_all_rules();
+    assert_writable_within(&mut cluster, 10 * SECOND, 2);
 }

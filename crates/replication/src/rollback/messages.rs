@@ -178,7 +178,7 @@ impl ReplicaContext {
     }
 
     /// The map of a restored disk can lack either node.
-    fn may_share_zone(&self, node_id: NodeId) -> bool {
+    pub(super) fn may_share_zone(&self, node_id: NodeId) -> bool {
         let nodes = self.map.find_node(self.node_id).zip(self.map.find_node(node_id));
         nodes.is_none_or(|(local, other)| local.zone == other.zone)
     }

@@ -349,6 +349,13 @@ impl ReplicaContext {
             || self.rollback.suspensions.waived_nodes.contains(&bound.source)
         {
             self.rollback.discard_answer(key, bound.source);
+            // A source in this zone repeats its own bound, which may stem from this one. The others are asked first.
+            if self.may_share_zone(bound.source)
+                && let Some(check) = self.rollback.pending_checks.get_mut(&key)
+            {
+                let queries = check.queried_at.iter_mut().filter(|(id, _)| id.get_node_id() == bound.source);
+                queries.for_each(|(_, queried_at)| *queried_at = self.now.monotonic);
+            }
         }
     }
 

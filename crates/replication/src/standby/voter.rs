@@ -414,10 +414,13 @@ impl Standby {
     }
 
     /// While the node accepts no write, [`Standby::is_needed_for_quorum`] needs the voters' heartbeats. Neither it nor a
-    /// graceful stop may rely on the membership of a standby that has missed its removal.
+    /// graceful stop may rely on the membership of a standby that has missed its removal. A stale bound is discarded only
+    /// while its source is live.
     fn needs_voters(&self, context: &ReplicaContext) -> bool {
+        let bound = context.rollback.find_bound(self.get_key());
         !self.is_removed()
             && (self.has_entries()
+                || bound.is_some_and(|bound| self.log.get_end() < bound.log_end)
                 || context.rollback.has_rollback_check(self.get_key())
                 || context.view.is_draining
                 || context.view.disk.is_rejecting_writes())
