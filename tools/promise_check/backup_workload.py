@@ -7,6 +7,7 @@ import shutil
 import signal
 import time
 from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
 
 from check_feed import CLOCK_TOLERANCE_MS, Restore
@@ -29,20 +30,28 @@ class CommandFailure(Exception):
     """A command exited with a status that does not ask for a repetition."""
 
 
+@dataclass
+class BackupOptions:
+    binary: Path
+    # Of the source. It records each released hold.
+    inventory_path: Path
+    # Of the local cluster that each backup is restored into.
+    base_port: int
+
+
 class BackupWorkload:
-    def __init__(self, client: Client, record: FeatureRecord, binary: Path, base_port: int, directory: Path) -> None:
-        """`base_port` and `directory` are for the cluster that each backup is restored into."""
+    def __init__(self, client: Client, record: FeatureRecord, options: BackupOptions, directory: Path) -> None:
         self.client = client
         self.random = client.random
         self.record = record
-        self.binary = binary
-        self.base_port = base_port
+        self.options = options
         self.directory = directory
         self.location = str(directory / "files")
 
     async def get_source(self) -> CommandLine:
         nodes = (await self.client.retry_until_definitive("get_status", {})).response["nodes"]
-        return CommandLine(self.binary, [node["address"] for node in nodes], self.client.config.credentials_directory)
+        addresses = [node["address"] for node in nodes]
+        return CommandLine(self.options.binary, addresses, self.client.config.credentials_directory)
 
     async def kill_command(self, command_line: CommandLine, delay_s: float, *arguments: str) -> None:
         with contextlib.suppress(TimeoutError):
@@ -85,12 +94,13 @@ class BackupWorkload:
         restore = Restore(
             self.random.choice((start_ms, end_ms, *[self.random.randint(start_ms, end_ms)] * 4)), end_ms, []
         )
-        cluster = Cluster(self.binary, 3, self.base_port, self.directory)
+        cluster = Cluster(self.options.binary, 3, self.options.base_port, self.directory)
         try:
             await cluster.start()
             lost_node, *nodes = self.random.sample(cluster.nodes, 3)
             await asyncio.sleep(2)
-            arguments = ("restore", self.location, "--as-of", format_time_ms(restore.as_of_ms))
+            arguments = ["restore", self.location, "--as-of", format_time_ms(restore.as_of_ms)]
+            arguments += ["--source-inventory", str(self.options.inventory_path)]
             command = asyncio.create_task(self.complete_command(cluster.get_command_line(), *arguments))
             await asyncio.wait([command], timeout=self.random.uniform(0.3, 3))
             lost_node.send_signal(signal.SIGKILL)
@@ -146,9 +156,8 @@ class BackupWorkload:
         listing = (await self.client.retry_until_definitive("list_garbage_holds", {})).response
         hold_ids = [hold["hold_id"] for hold in listing["holds"] if hold["state"] != "released"]
         for hold_id in hold_ids:
-            await self.client.retry_until_definitive(
-                "release_garbage_hold", {"hold_id": hold_id, "accept_data_loss": True}
-            )
+            release = ("admin", "holds", "release", str(hold_id), "--accept-data-loss")
+            await (await self.get_source()).run_command("--inventory", str(self.options.inventory_path), *release)
         return not hold_ids and listing["unconfirmed_shard_count"] == 0
 
     async def generate_load(self, is_stopped: Callable[[], bool]) -> None:

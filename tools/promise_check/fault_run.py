@@ -6,10 +6,10 @@ import signal
 from collections.abc import Callable
 
 import disk_damage
+from backup_workload import BackupOptions
 from churn_faults import MIN_NODE_COUNT, summarize_churn
 from client import Client, ClientConfig, RunError
 from cluster import Cluster
-from feature_run import RestoreTarget
 from history import Json, Violation
 from load_run import check_recorded_calls, create_buckets, read_back, read_back_model, run_load_processes
 from runbook_procedures import RunbookInjector
@@ -58,8 +58,9 @@ async def record_and_check(
     try:
         await create_buckets(client)
         await injector.probes.find_candidates()
-        restore_target = RestoreTarget(cluster.binary, options.base_port + RESTORE_PORT_OFFSET)
-        async with run_load_processes(config, directory, seed, options.rate, restore_target) as is_stopped:
+        inventory_path = directory / "cluster" / "inventory.toml"
+        backup_options = BackupOptions(cluster.binary, inventory_path, options.base_port + RESTORE_PORT_OFFSET)
+        async with run_load_processes(config, directory, seed, options.rate, backup_options) as is_stopped:
             splits = asyncio.create_task(injector.probes.split_shards(SPLIT_INTERVAL_S, is_stopped))
             evictions = asyncio.create_task(evict_tables(cluster, lambda: is_stopped() or not options.memory_mib))
             await apply_faults(injector, options)

@@ -4,11 +4,10 @@ import asyncio
 import contextlib
 import pickle
 from collections.abc import Iterator
-from dataclasses import dataclass
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
-from backup_workload import BackupWorkload
+from backup_workload import BackupOptions, BackupWorkload
 from check_feed import check_feed, check_restore
 from check_garbage import check_garbage, check_holds
 from check_responses import check_responses
@@ -22,14 +21,6 @@ DIRECTORY_NAME = "features"
 RECORD_FILE_NAME = "record.pickle"
 # The scenario moves a node to a small disk up to this long before it fills it, and back this long afterward.
 SMALL_DISK_MARGIN_S = 60
-
-
-@dataclass
-class RestoreTarget:
-    """How to start an empty cluster on this machine."""
-
-    binary: Path
-    base_port: int
 
 
 def list_bucket_requests() -> list[Json]:
@@ -51,13 +42,13 @@ def open_clients(config: ClientConfig, directory: Path, stage: str, seed: int) -
 
 
 def run_feature_process(
-    config: ClientConfig, directory: Path, seed: int, target: RestoreTarget, stop_event: Event
+    config: ClientConfig, directory: Path, seed: int, backup_options: BackupOptions, stop_event: Event
 ) -> None:
     async def run_workloads() -> None:
         record, is_stopped = FeatureRecord(), stop_event.is_set
         cold_directories = [ColdDirectory(f"{index}/") for index in range(DIRECTORY_COUNT)]
         with open_clients(config, directory, "load", seed) as (client, bulk_client, cold_client):
-            backups = BackupWorkload(bulk_client, record, target.binary, target.base_port, directory / "backup")
+            backups = BackupWorkload(bulk_client, record, backup_options, directory / "backup")
             await asyncio.gather(
                 FeatureWorkload(client, bulk_client, record).generate_load(is_stopped),
                 SettingsWorkload(bulk_client, record).generate_load(is_stopped),

@@ -19,7 +19,7 @@ PROXY_ID = 2**16
 OBJECT_WRITES = ("put_object", "delete_object")
 UPLOAD_WRITES = ("create_upload", "put_part", "complete_upload", "abort_upload")
 MAINTENANCE_WRITES = ("relocate_object", "acknowledge_garbage", "split_shard")
-CONTROLLER_WRITES = ("create_bucket", "update_bucket", "delete_bucket", "release_garbage_hold")
+CONTROLLER_WRITES = ("create_bucket", "update_bucket", "delete_bucket")
 WRITES = (*OBJECT_WRITES, *UPLOAD_WRITES, *MAINTENANCE_WRITES, *CONTROLLER_WRITES, "update_metadata")
 ERROR_STATUSES = {
     "no_such_key": 404,

@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable
 from pathlib import Path
 
+from backup_workload import BackupOptions
 from check_export import check_export
 from check_garbage import check_garbage
 from check_outcomes import group_writes
@@ -19,7 +20,6 @@ from client import Client, ClientConfig, RunError
 from command_line import CommandLine
 from feature_run import (
     DIRECTORY_NAME,
-    RestoreTarget,
     check_feature_calls,
     list_bucket_requests,
     read_back_features,
@@ -61,7 +61,7 @@ async def create_buckets(client: Client) -> None:
 
 @contextlib.asynccontextmanager
 async def run_load_processes(
-    config: ClientConfig, directory: Path, seed: int, rate: int, restore_target: RestoreTarget
+    config: ClientConfig, directory: Path, seed: int, rate: int, backup_options: BackupOptions
 ) -> AsyncIterator[Callable[[], bool]]:
     """Runs the load, recorded in `directory`, until the block ends. Yields a function that tells whether it has."""
     config = dataclasses.replace(config, uses_streams=importlib.util.find_spec("grpc_reflection") is not None)
@@ -80,7 +80,7 @@ async def run_load_processes(
     (directory / "model").mkdir()
     arguments = (config, directory / "model", seed, stop_event)
     processes.append(context.Process(target=run_model_process, args=arguments, daemon=True))
-    feature_arguments = (config, directory / DIRECTORY_NAME, seed, restore_target, stop_event)
+    feature_arguments = (config, directory / DIRECTORY_NAME, seed, backup_options, stop_event)
     processes.append(context.Process(target=run_feature_process, args=feature_arguments, daemon=True))
     for process in processes:
         process.start()

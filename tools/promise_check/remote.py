@@ -12,6 +12,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from backup_workload import BackupOptions
 from check_availability import (
     Timeline,
     check_availability,
@@ -27,7 +28,6 @@ from command_line import CommandLine
 from contract_security import ROLES, SecurityProber
 from entry_point import configure_process, write_report
 from faults import RECOVERY_TIMEOUT_S
-from feature_run import RestoreTarget
 from history import Json, Violation
 from load_run import check_recorded_calls, create_buckets, read_back, read_back_model, run_load_processes
 from monitor import Monitor
@@ -98,7 +98,8 @@ class Recorder:
         options, monitor = self.options, Monitor(self.client, self.probes, self.summary.timeline)
         recovered = asyncio.Event()
         polls = asyncio.gather(*(monitor.poll_health(node_id, recovered.is_set) for node_id in self.client.addresses))
-        arguments = (options.output_dir, options.seed, options.rate, RestoreTarget(options.binary, options.base_port))
+        backup_options = BackupOptions(options.binary, options.credentials / "inventory.toml", options.base_port)
+        arguments = (options.output_dir, options.seed, options.rate, backup_options)
         async with run_load_processes(self.client.config, *arguments) as is_stopped:
             print(f"load from {time.time():.0f} to {time.time() + options.duration_s:.0f}", flush=True)
             writers = asyncio.gather(
@@ -179,7 +180,9 @@ def parse_arguments() -> argparse.Namespace:
     add_option = commands.add_parser("record").add_argument
     add_option("--endpoint", type=parse_endpoint, nargs="+", required=True, help="NODE_ID=HOST:HTTPS_PORT of each node")
     add_option("--proxy", type=parse_address, help="HOST:HTTPS_PORT of a proxy with the administrator role")
-    add_option("--credentials", type=Path, required=True, help=f"has the directories {', '.join(ROLES)}")
+    add_option(
+        "--credentials", type=Path, required=True, help=f"has inventory.toml and the directories {', '.join(ROLES)}"
+    )
     add_option("--output-dir", type=Path, required=True, help="must not exist")
     add_option("--binary", type=Path, default=Path("target/release/zonemeta"), help="runs the client commands")
     add_option("--duration-s", type=float, default=60, help=f"time under load, at most {MAX_DURATION_S}")
@@ -191,7 +194,11 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--fault-file", type=Path, help="lines of START END down|isolated|full NODE_ID..., in Unix seconds")
     options = parser.parse_args()
     if options.command == "record":
-        for path in (options.binary, *(options.credentials / role / "key.pem" for role in ROLES)):
+        for path in (
+            options.binary,
+            options.credentials / "inventory.toml",
+            *(options.credentials / role / "key.pem" for role in ROLES),
+        ):
             if not path.is_file():
                 parser.error(f"{path} is not a file; see --binary and --credentials")
         if options.output_dir.exists():

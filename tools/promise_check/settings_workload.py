@@ -4,10 +4,11 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 
+from check_feed import CLOCK_TOLERANCE_MS
 from check_responses import QUOTA_BUCKET_PREFIX
 from client import Client, RunError
 from feature_workload import FeatureRecord, list_partitions
-from history import Call, Json, Violation, parse_time_ms
+from history import Call, Json, Violation, get_time_ms, parse_time_ms
 from workload import build_delete, build_put
 
 MAX_OBJECT_COUNT = 20
@@ -99,6 +100,9 @@ class SettingsWorkload:
         call = await self.client.retry_until_definitive("get_object", request)
         if call.status != 200 and call.end_s < age_start_s + EXPIRY_AGE_S - AGE_TOLERANCE_S:
             self.report_violation("lifecycle", "a version expired early", put, call)
+        if call.status == 200 and parse_time_ms(call.response["modified_at"]) > get_time_ms() + CLOCK_TOLERANCE_MS:
+            self.report_violation("lifecycle", "modified_at is in the future", put, call)
+            return False
         return call.status == 200
 
     async def expire_key(self, bucket: str, key: str, is_versioned: bool) -> list[Call]:
