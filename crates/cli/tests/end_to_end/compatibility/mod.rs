@@ -147,7 +147,10 @@ fn check_changes(cluster: &DevCluster, expected: &Value) {
 
 fn check_restore(backup_path: &Path, objects: &[Value]) {
     let (cluster, backup_directory) = (DevCluster::start(3), extract_archive(backup_path));
-    let command = format!("restore {} --assume-bytes-exist", backup_directory.path().display());
+    let command = format!(
+        "restore {} --assume-bytes-exist --without-source-inventory",
+        backup_directory.path().display()
+    );
     run_line(&cluster, &command).expect_success();
     assert!(parse_export_lines(&export_cluster(&cluster), "object") == objects);
 }
