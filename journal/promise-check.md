@@ -397,10 +397,11 @@ Not checked on real processes: wrong clocks, backups to S3, a backup of a bucket
 
 ### Findings of the sixth check
 
-No run had a wrong answer or a lost write.
+No run lost a write. One had a wrong answer, from an unreleased commit.
 
 | Finding | Resolution |
 |---|---|
+| Since `77a7d952`, a leader that had just started added the host's uptime to its lifecycle clock. Records of buckets with rules were dated five hours ahead, and did not expire in time. A start creates its replicas before it reads a clock, so their receipt time was 0. The review by reading had passed that commit, and the simulator did not report it | Fixed in `1bea3a61`, with a scenario test that fails without the fix. The check now also bounds `modified_at` |
 | On nodes of 128 MiB, `get_status` got `retry_later` throughout a wait of 21 s, so it named no awaited node. Listings of the unavailable shards held all memory for calls. The proxy's share of 64 MiB for one bucket was full too | Fixed in `52490694`: one status at a time is exempt. The same scenario then passed three times |
 | The partitions of a tenant's bucket held the keys at which other buckets' shards were split. Found by reading, by asking which values in a response come from the shard map | Fixed in `de30483f`. The first two probes passed on the faulty build: keys are stored with each byte shifted, and the node's map lacked the split |
 | The table of HTTP errors lacked `cursor_expired` | Added |
@@ -423,7 +424,12 @@ Three runs on `cb2f6dbd` reported a violation:
 | `174425bc`, `1ede3fb8`, `9867e8f9`, `97b532ad` | Correct by reading |
 | `RequestJob::try_read` ignores the snapshot | Safe: only a job with pending block reads is resumed, and one with a snapshot never has any. A split drops the shard's jobs |
 | `80c8febc`, the checker's matching of deletes to changes | As strict: an accepted history still has a verified assignment |
-| `77a7d952`, the lifecycle clock | Correct: a snapshot, a tail and a split each create a new replica, so the receipt time never precedes the state. The simulator's final wait is weaker, because it trusts the leaders' own lag. A scenario test covers the failover |
+| `77a7d952`, the lifecycle clock | **Wrongly passed.** The review followed snapshots, tails and splits, and assumed that a start has read the clock. The simulator's final wait is weaker, because it trusts the leaders' own lag. A scenario test covers the failover |
 | `c3ecefea`, a wiped standby's answer | Correct: the standby already gave that answer with its disk, or at an equal generation |
 | `316aad08`, named credentials | The second finding. Altered partitions, tokens, cursors and garbage IDs reach no other bucket |
+| `b7405107`, suspension records before `admin upgrade` | Only more conservative. The simulator's new exemption is limited to runs that are not upgraded |
+| `4b9f2ac6`, released holds and revived keys | Correct by reading |
+| `0516bab8`, the client's pause | It rejects only calls that have no ambiguous attempt |
+| `f9860722`, `b45d36d8`, `1f341f84` | Equivalent to the code that they replace |
+| `02940162`, `08e8b2b7` | They change only when a transfer ends and a query is sent |
 | The error rules of the Go and asyncio clients | Correct by reading |
