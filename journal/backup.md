@@ -108,6 +108,20 @@ The two changes affect different processes, but were not run separately, and the
 At 19 µs a node's core would restore 52,000 records/s, which leaves no margin over the target and was not observed: one client on a shared core limited every run.
 Versioned buckets still take the slower path. One request for many records, or sorted tables through snapshot staging, are the next steps, and were not built.
 
+### Packed records in flight
+
+The client was the limit: 16 µs per record under load, of which a quarter was `memmove` and `malloc`, and most of the rest first touches of cold memory. Each of 4,096 running imports held a `BTreeMap` node for its
+versions, three decoded copies of its record, and a large future. A key with one version and no change now goes from the scan to the client, and keeps only its packed bytes, in a queue without `FuturesUnordered`.
+
+Three nodes of the same build and one client, a core each, 900,000 records on tmpfs, load average about 20, alternating:
+
+| Client | Its µs per record | Nodes | Records/s per node |
+|---|--:|--:|--:|
+| Before | 9.5, 8.6, 9.9 | 15.0, 12.6, 15.3 | 33,400, 36,300, 31,800 |
+| After | 6.3, 5.3, 5.8 | 14.3, 10.9, 13.8 | 37,700, 49,100, 42,200 |
+
+**Wrong guess:** that the 14,000 above was mostly the program. The unchanged client did 20,000 at a load average of 40, and 33,000 at 20. One run each with `--concurrency` 8 and 32 gave 50,900 and 42,800, which is within the noise.
+
 One run of `production-backup.toml` on the same busy cores (3 nodes, TLS, 1,500 operations/s and 100,000 objects per node, 100 s) had a p99 feed lag of about 220 ms in most seconds, of which 200 are the consumer's
 own interval, and at most 591 ms, at the zone's loss. The backup completed and passed its dry run. The run missed the latency target, and no run without the backup tells whether the machine caused that. The feed's cost in capacity is not measured.
 

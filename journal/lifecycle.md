@@ -60,6 +60,9 @@ The time of the receipt counts, and not that of the apply: a follower applies a 
 What remains is late, and unavoidable. If every voter has restarted, an outage of `d` and an outage of 0 with a step of `d` give the same inputs, so the first must wait as the second does.
 A leader that has restarted alone could ask its peers, which was not built. Instead an idle shard with rules proposes every 10 s, not 60. The simulator's final check waits for the lag that the leaders report, which must not exceed the duration of the faults.
 
+**My mistake.** A start creates its replicas at monotonic time 0, so the first version added the host's uptime, and dated records hours ahead. Neither my tests nor 300 seeds restarted a leader and then bounded
+`modified_at` from above. A check on real processes found it within half an hour, and `count_no_uptime_as_downtime_` covers it.
+
 Reading the code for this found two more early expiries, each with a test that failed:
 
 - A second step of under five minutes did not restart the hour, so at 59:50 it was followed after 10 s. Now only the smallest difference of the hour is followed.

@@ -126,6 +126,18 @@ impl<'a> KeyJoin<'a> {
         self.has_later_change || !(self.omits_unchanged || self.selection.buckets.is_empty())
     }
 
+    /// Returns the bucket and the key of `version` if that key is selected and has no change. `version` is then restored as it
+    /// is, and the caller need not add it. Call after all changes were added.
+    pub fn find_unchanged_key(
+        &self,
+        version: &ScannedVersion,
+    ) -> Result<Option<(&'a RestoredBucket, String)>, Error> {
+        let (bucket_id, key) = version.decode_key()?;
+        let Some([bucket, first]) = self.selection.find_buckets(bucket_id, &key) else { return Ok(None) };
+        let key = (first.info.layout.bucket_id, key);
+        Ok((!bucket.is_newer && !self.changes.contains_key(&key)).then_some((first, key.1)))
+    }
+
     /// Call in the order of the scan. Returns the previous key once `version` has another.
     pub fn add_version(&mut self, version: ScannedVersion) -> Result<Option<JoinedKey<'a>>, Error> {
         if let Some((_, _, _, records)) =

@@ -19,7 +19,7 @@ pub use capture::{FeedProgress, ScanProgress};
 pub use data_files::*;
 pub use join::{JoinedKey, KeyJoin, KeySelection};
 pub use manifest::*;
-pub use replay::{KeyHistory, Undo, UndoOptions, Version};
+pub use replay::{KeyHistory, Undo, UndoOptions, Version, decode_version};
 pub use timeline::{Backup, Generation, Interval};
 
 pub fn describe_damage(file_name: &str, reason: impl std::fmt::Display) -> Error {

@@ -56,7 +56,7 @@ pub enum Undo {
     Delete(Condition),
 }
 
-fn decode_version(bytes: &[u8]) -> Result<Version, Error> {
+pub fn decode_version(bytes: &[u8]) -> Result<Version, Error> {
     let describe_error = |error| describe_damage("a record", error);
     let packed = PackedRecord::parse_bytes(bytes).map_err(describe_error)?;
     let RecordStamp { version, revision, modified_at } = packed.stamp;

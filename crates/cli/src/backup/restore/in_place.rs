@@ -10,7 +10,7 @@ use zonemeta_backup::{
 };
 use zonemeta_protocol::{BucketId, Condition, Error, ErrorCode, Mutation, Record, Timestamp, WriteTarget};
 
-use super::keys::ClusterInput;
+use super::keys::PassKind;
 use super::{RestoreArguments, RestoreJob};
 use crate::backup::{get_error_code, repeat_request};
 use crate::catalog::list_entries;
@@ -48,7 +48,7 @@ impl RestoreJob<'_> {
         let undo = UndoJob { job: self, creation_tokens, has_feed };
         let visit = async |bucket: &RestoredBucket, key, history| undo.undo_key(bucket, key, history).await;
         let partitions = self.reader.get_scanned_partitions();
-        let input = if has_feed { ClusterInput::Changes(present) } else { ClusterInput::Keys };
+        let kind = if has_feed { PassKind::Changes(present) } else { PassKind::Keys };
 
         // A key is in another partition in each bucket of its name.
         let deleted_names = std::collections::HashSet::<_>::from_iter(
@@ -63,12 +63,12 @@ impl RestoreJob<'_> {
         let own_partitions =
             partitions.chunks(1).enumerate().filter(|(index, _)| processes.owns_index(*index));
         let passes = stream::iter(own_partitions)
-            .map(|(_, partition)| self.visit_keys(partition, selection.clone(), input, &visit));
+            .map(|(_, partition)| self.visit_keys(partition, selection.clone(), kind, &visit));
         passes.buffer_unordered(processes.concurrency).try_collect::<()>().await?;
         if !recreated.is_empty() {
             let selection = KeySelection::new(recreated, prefix)
                 .select_part(processes.process_index, processes.process_count);
-            self.visit_keys(partitions, selection, input, &visit).await?;
+            self.visit_keys(partitions, selection, kind, &visit).await?;
         }
         stream::iter(created).map(Ok).try_for_each(|bucket| self.restore_settings(bucket)).await
     }

@@ -11,21 +11,22 @@ use zonemeta_backup::{
 use zonemeta_protocol::{PositionRange, Timestamp};
 
 use super::RestoreJob;
+use super::loading::TargetBuckets;
 use super::reader::StoredPartition;
 use crate::backup::{RETRY_DELAY, repeat_request};
 
 /// For the changes of one pass. Beyond it, the keys are divided among more passes.
 const MAX_CHANGE_BYTES: usize = 128 << 20;
 /// For each partition.
-const CONCURRENT_WRITE_COUNT: usize = 256;
+pub(super) const CONCURRENT_WRITE_COUNT: usize = 256;
 
-/// What a pass reads from the cluster.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum ClusterInput {
-    None,
-    /// The changes up to this time. A key without a change after the restored time is skipped.
+#[derive(Clone, Copy)]
+pub(super) enum PassKind<'a> {
+    /// In another cluster. A key with one version and no change is imported without a visit.
+    Load(&'a TargetBuckets),
+    /// Reads the source's changes up to this time. A key without a change after the restored time is skipped.
     Changes(Timestamp),
-    /// The current keys, each of which is visited.
+    /// Also visits each key that the source has now.
     Keys,
 }
 
@@ -35,19 +36,19 @@ impl RestoreJob<'_> {
         &self,
         partitions: &[StoredPartition<'_>],
         selection: KeySelection<'a>,
-        input: ClusterInput,
+        kind: PassKind<'_>,
         visit: &impl AsyncFn(&'a RestoredBucket, String, KeyHistory) -> Result<()>,
     ) -> Result<()> {
         let range = PositionRange {
             start: partitions[0].range.start.clone(),
             end: partitions[partitions.len() - 1].range.end.clone(),
         };
-        let present = if let ClusterInput::Changes(time) = input { Some(time) } else { None };
+        let present = if let PassKind::Changes(time) = kind { Some(time) } else { None };
         let mut selections = vec![selection];
         while let Some(selection) = selections.pop() {
             let mut join = KeyJoin::new(selection.clone(), range.clone(), self.as_of, present.is_some());
             if !self.collect_changes(&mut join, partitions, &range, present).await?
-                || (input == ClusterInput::Keys && !self.collect_current_keys(&mut join, &range).await?)
+                || (matches!(kind, PassKind::Keys) && !self.collect_current_keys(&mut join, &range).await?)
             {
                 selections.extend(selection.divide_keys());
                 continue;
@@ -56,7 +57,12 @@ impl RestoreJob<'_> {
             }
             for file in partitions.iter().flat_map(|partition| partition.scan_files) {
                 let entries = self.reader.read_scan_file(file).await?;
-                let keys = iter_entries::<ScannedVersion>(&file.name, &entries)
+                let mut versions = iter_entries::<ScannedVersion>(&file.name, &entries);
+                let mut remaining = Vec::new();
+                if let PassKind::Load(targets) = kind {
+                    remaining = self.import_unchanged_keys(targets, &join, &mut versions).await?;
+                }
+                let keys = (remaining.into_iter().map(Ok).chain(versions))
                     .filter_map(|version| version.and_then(|version| join.add_version(version)).transpose());
                 visit_concurrently(keys, visit).await?;
             }

@@ -1,17 +1,21 @@
 //! A restore into another cluster than the source. It imports every version, so it keeps their numbers and times.
 
 use std::cell::Cell;
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
 use anyhow::Result;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use zonemeta_backup::{KeyHistory, KeySelection, RestoredBucket, Version, resolve_buckets};
+use zonemeta_backup::{
+    KeyHistory, KeyJoin, KeySelection, RestoredBucket, ScannedVersion, Version, decode_version,
+    resolve_buckets,
+};
 use zonemeta_protocol::{
     BucketId, BucketUpdate, CreateGarbageHold, Error, HoldKind, ImportedVersion, MAX_HOLD_DURATION_S,
-    Mutation, Output, WriteTarget,
+    Mutation, Operation, Output, WriteTarget,
 };
 
-use super::keys::ClusterInput;
+use super::keys::{CONCURRENT_WRITE_COUNT, PassKind};
 use super::{RestoreArguments, RestoreJob};
 use crate::backup::floors::ImportFloors;
 use crate::backup::location::Identity;
@@ -23,7 +27,10 @@ use crate::session::Session;
 pub const RESTORE_HOLD_PREFIX: &str = "restore-";
 const CONCURRENT_BUCKET_COUNT: usize = 32;
 
-struct TargetBucket {
+/// By the ID in the source. Empty in a dry run.
+pub(super) type TargetBuckets = HashMap<BucketId, TargetBucket>;
+
+pub(super) struct TargetBucket {
     creation_token: u64,
     is_versioned: Cell<bool>,
 }
@@ -82,8 +89,9 @@ impl RestoreJob<'_> {
         };
         let partitions = self.reader.get_scanned_partitions().chunks(1).enumerate();
         let partitions = partitions.filter(|(index, _)| arguments.processes.owns_index(*index));
-        let loads = stream::iter(partitions)
-            .map(|(_, partition)| self.visit_keys(partition, selection.clone(), ClusterInput::None, &visit));
+        let loads = stream::iter(partitions).map(|(_, partition)| {
+            self.visit_keys(partition, selection.clone(), PassKind::Load(&targets), &visit)
+        });
         loads.buffer_unordered(arguments.processes.concurrency).try_collect::<()>().await?;
         if !arguments.dry_run {
             iter_buckets()
@@ -119,7 +127,7 @@ impl RestoreJob<'_> {
 
     async fn import_versions(
         &self,
-        targets: &HashMap<BucketId, TargetBucket>,
+        targets: &TargetBuckets,
         bucket: &RestoredBucket,
         key: String,
         history: KeyHistory,
@@ -135,22 +143,76 @@ impl RestoreJob<'_> {
             target.is_versioned.set(true);
         }
         // A key commits one version per round trip, so concurrent imports would only queue.
-        for Version { record, is_delete_marker } in history.restored.into_values() {
-            let mutation = Mutation::Import(Box::new(ImportedVersion {
-                record,
-                is_delete_marker,
-                restore_deleted: true,
-            }));
-            match self
-                .write_key(target.creation_token, WriteTarget::new(&bucket.name, &key), mutation)
-                .await?
-            {
-                Output::Imported(imported) if imported.is_imported => {
-                    self.add_count(|counts| &mut counts.restored_count)
-                }
-                _ => self.add_count(|counts| &mut counts.unchanged_count),
-            }
+        for version in history.restored.into_values() {
+            let write_target = WriteTarget::new(&bucket.name, &key);
+            self.count_import(
+                &self.write_key(target.creation_token, write_target, build_import(version)).await?,
+            );
         }
         Ok(())
     }
+
+    /// Imports the keys that have one version and no change, and returns the other `versions`. Most keys take this path. It
+    /// keeps only the packed record of each running import, because decoded copies of thousands exceed the CPU's caches.
+    pub(super) async fn import_unchanged_keys(
+        &self,
+        targets: &TargetBuckets,
+        join: &KeyJoin<'_>,
+        versions: impl Iterator<Item = Result<ScannedVersion, Error>>,
+    ) -> Result<Vec<ScannedVersion>> {
+        let build_operation = |version: &ScannedVersion| -> Result<Option<Operation>, Error> {
+            let Some((bucket, key)) = join.find_unchanged_key(version)? else { return Ok(None) };
+            let Some(target) = targets.get(&bucket.info.layout.bucket_id) else { return Ok(None) };
+            let version = decode_version(&version.record)?;
+            Ok((!version.is_delete_marker).then(|| Operation::WriteToBucket {
+                creation_token: target.creation_token,
+                target: WriteTarget::new(&bucket.name, key),
+                mutation: Box::new(build_import(version)),
+            }))
+        };
+        let (mut versions, mut remaining) = (versions.peekable(), Vec::<ScannedVersion>::new());
+        let (mut imports, mut retries) = (VecDeque::with_capacity(CONCURRENT_WRITE_COUNT), Vec::new());
+        let mut is_first = true;
+        while versions.peek().is_some() || !imports.is_empty() {
+            while imports.len() < CONCURRENT_WRITE_COUNT
+                && retries.is_empty()
+                && let Some(version) = versions.next().transpose()?
+            {
+                // The first and the last key can have further versions in other files.
+                let is_only_version = !std::mem::take(&mut is_first)
+                    && remaining.last().is_none_or(|previous| previous.position != version.position)
+                    && matches!(versions.peek(), Some(Ok(next)) if next.position != version.position);
+                match is_only_version.then(|| build_operation(&version)).transpose()?.flatten() {
+                    Some(operation) => imports
+                        .push_back((version, self.client.start_operation(operation, self.get_options()))),
+                    None => remaining.push(version),
+                }
+            }
+            if let Some((version, import)) = imports.pop_front() {
+                match import.await {
+                    Ok(output) => self.count_import(&output),
+                    Err(error) => retries.extend(
+                        build_operation(&version)?.map(|operation| self.repeat_write(operation, error)),
+                    ),
+                }
+            }
+            if imports.is_empty() {
+                try_join_all(retries.drain(..)).await?.iter().for_each(|output| self.count_import(output));
+            }
+        }
+        Ok(remaining)
+    }
+
+    fn count_import(&self, output: &Output) {
+        match output {
+            Output::Imported(imported) if imported.is_imported => {
+                self.add_count(|counts| &mut counts.restored_count)
+            }
+            _ => self.add_count(|counts| &mut counts.unchanged_count),
+        }
+    }
+}
+
+fn build_import(Version { record, is_delete_marker }: Version) -> Mutation {
+    Mutation::Import(Box::new(ImportedVersion { record, is_delete_marker, restore_deleted: true }))
 }

@@ -124,7 +124,20 @@ fn restore_versions_and_settings_into_an_empty_cluster_with_two_processes_that_r
         402
     );
     assert_eq!(run_line(&target, "bucket list").expect_json()["buckets"], json!([]));
-    (0..2).for_each(|index| drop(run_process(&target, &restore, index).expect_success()));
+    run_process(&target, &restore, 0).expect_success();
+    // The second process must repeat the imports that a quota refuses.
+    let target_client = target.connect_http(0);
+    target_client
+        .call_operation("update_bucket", json!({"bucket": "photos", "quota": {"max_objects": 1}}))
+        .expect_success();
+    wait_until(|| {
+        let result = target_client.put_object("photos", "absent", json!({"if_version": 1})).check_success();
+        result
+            .err()
+            .filter(|error| error.contains("quota_exceeded"))
+            .ok_or("the quota is not in force".to_owned())
+    });
+    run_process(&target, &restore, 1).expect_success();
     assert_eq!(read_contents(&target), expected);
     assert_eq!(run_line(&target, &format!("{restore} {location}")).expect_json()["unchanged_count"], 402);
     let buckets = run_line(&target, "bucket list").expect_json();
@@ -139,7 +152,6 @@ fn restore_versions_and_settings_into_an_empty_cluster_with_two_processes_that_r
         assert_eq!(restored[name], settings[name], "{name}");
     }
 
-    let target_client = target.connect_http(0);
     assert!(put_volume(&target_client, "photos", "between", 2) > later_version);
     assert_eq!(list_garbage_volumes(&target_client, "photos"), [0; 0]);
     run_line(&target, "admin holds retire-source").expect_success();
