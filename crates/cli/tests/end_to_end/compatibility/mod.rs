@@ -86,7 +86,11 @@ fn check_fixture(fixture: &Path) {
     assert!(!objects.is_empty() && parse_export_lines(&export_cluster(&cluster), "object") == objects);
     let client = cluster.connect_http(0);
     for line in fs::read_to_string(fixture.join(CALLS_NAME)).unwrap().lines() {
-        serde_json::from_str::<Call>(line).unwrap().check_response(&client);
+        let call: Call = serde_json::from_str(line).unwrap();
+        // `get_outcome` answers `retry_later` for an uncommitted request ID from the future.
+        if call.response["outcome"] != "not_committed" || objects.iter().all(is_in_the_past) {
+            call.check_response(&client);
+        }
     }
     let has_backup = fixture.join(BACKUP_NAME).exists();
     if has_backup {
