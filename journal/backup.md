@@ -129,4 +129,4 @@ own interval, and at most 591 ms, at the zone's loss. The backup completed and p
 
 The promise check runs no backup.
 
-Export still lists each bucket in key order. Cluster version 6 has no scan and must be exportable, and `--resume` relies on that order, so the scan would be a second path. Both share the holds, the floors and the checks.
+`export --partition` uses the scan. Without it, an export still lists each bucket in key order: cluster version 6 has no scan and must be exportable, and `--resume` relies on that order.

@@ -10,7 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::mpsc;
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
-    BucketInfo, Error, ErrorCode, Feature, ListObjects, ListVersions, ObjectVersion, Timestamp, VersionPage,
+    BucketInfo, Error, ErrorCode, Feature, ListObjects, ListVersions, ObjectVersion, Partition, Timestamp,
+    VersionPage,
 };
 use zonemeta_storage::OsFileSystem;
 
@@ -38,6 +39,9 @@ pub struct ExportArguments {
     /// Export only this bucket. Repeatable
     #[arg(long = "bucket", value_name = "BUCKET", conflicts_with = "resume")]
     buckets: Vec<String>,
+    /// Export only this result of `zonemeta partitions`, in no order. Several processes can share an export that way
+    #[arg(long, conflicts_with_all = ["buckets", "resume"])]
+    partition: Option<String>,
     /// Continue an interrupted export in FILE
     #[arg(long)]
     resume: bool,
@@ -66,9 +70,13 @@ struct ResumePoint {
     last_object: Option<(String, u64)>,
 }
 
-pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Result<()> {
+pub async fn export_objects(session: &Session, mut arguments: ExportArguments) -> Result<()> {
     let timeout = session.timeout.unwrap_or(DEFAULT_TIMEOUT);
     let client = session.client.with_timeout(timeout);
+    if let Some(partition) = &arguments.partition {
+        arguments.buckets.extend(Partition::decode(partition)?.bucket.map(|bucket| bucket.name));
+        Feature::BulkScans.check_enabled(client.get_placement(None).await?.cluster_version, "--partition")?;
+    }
     for bucket in &arguments.buckets {
         client.get_bucket(bucket).await?;
     }
@@ -106,7 +114,12 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
     }
     let (object_count, restorable_until) = result.inspect_err(|error| {
         if error.downcast_ref().is_none_or(|error: &Error| error.code != ErrorCode::PreconditionFailed) {
-            print_notice("The export is incomplete; continue it with --resume.");
+            let remedy = if header.partition.is_some() {
+                "repeat it with a new file"
+            } else {
+                "continue it with --resume"
+            };
+            print_notice(format_args!("The export is incomplete; {remedy}."));
         }
     })?;
     match restorable_until {
@@ -145,6 +158,7 @@ async fn start_export(
             format_version,
             started_at,
             buckets,
+            partition: arguments.partition.clone(),
             source,
             hold: hold.as_ref().map(ExportHold::build_record),
         },
@@ -203,7 +217,12 @@ fn reopen_file(path: &Path, buckets: &[SourceBucket]) -> Result<(File, Header, R
             break;
         }
         match line? {
-            Some(Line::Header(_)) => {}
+            Some(Line::Header(header)) => {
+                ensure!(
+                    header.partition.is_none(),
+                    "it is the export of a partition; repeat that with a new file"
+                )
+            }
             Some(Line::Bucket(bucket)) => {
                 // A second line of a bucket only turns on its versioning.
                 if bucket.name != start.bucket {
@@ -246,12 +265,12 @@ fn write_lines(file: Option<File>, mut receiver: mpsc::Receiver<Vec<Line>>) -> i
     file.iter().try_for_each(File::sync_all)
 }
 
-struct Exporter {
-    client: Client,
-    timeout: Duration,
-    sender: mpsc::Sender<Vec<Line>>,
-    progress: Progress,
-    object_count: u64,
+pub(super) struct Exporter {
+    pub client: Client,
+    pub timeout: Duration,
+    pub sender: mpsc::Sender<Vec<Line>>,
+    pub progress: Progress,
+    pub object_count: u64,
 }
 
 impl Exporter {
@@ -284,12 +303,13 @@ impl Exporter {
         header: &Header,
         mut start: ResumePoint,
     ) -> Result<()> {
-        for bucket in buckets {
-            if bucket.name < start.bucket
-                || !(header.buckets.is_empty() || header.buckets.contains(&bucket.name))
-            {
-                continue;
-            }
+        let buckets = buckets
+            .into_iter()
+            .filter(|bucket| header.buckets.is_empty() || header.buckets.contains(&bucket.name));
+        if let Some(partition) = &header.partition {
+            return self.export_partition(partition, buckets).await;
+        }
+        for bucket in buckets.filter(|bucket| bucket.name >= start.bucket) {
             let last_object = start.last_object.take().filter(|_| bucket.name == start.bucket);
             let line = build_bucket_line(&bucket, header.format_version > MIN_FORMAT_VERSION);
             if bucket.name != start.bucket || !start.has_bucket_line {

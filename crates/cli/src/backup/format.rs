@@ -39,6 +39,9 @@ pub struct Header {
     pub started_at: Timestamp,
     /// Empty for all.
     pub buckets: Vec<String>,
+    /// The file has only the keys in it, in no order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partition: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hold: Option<HoldRecord>,
     #[serde(skip_serializing_if = "Option::is_none")]

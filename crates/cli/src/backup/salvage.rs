@@ -71,6 +71,7 @@ fn write_export(source: &mut SalvageSource, writer: &mut impl Write) -> Result<u
         anyhow::Ok(writer.write_all(b"\n")?)
     };
     write_line(Line::Header(Header {
+        partition: None,
         format_version: FORMAT_VERSION,
         started_at: read_wall_clock(),
         buckets: Vec::new(),

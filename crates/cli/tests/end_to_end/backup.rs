@@ -481,24 +481,43 @@ fn restore_an_empty_shard_and_undo_no_delete_of_another() {
 }
 
 #[test]
+fn export_and_import_a_partition_whose_versioning_is_turned_on_meanwhile() {
+    let cluster = get_shared_cluster();
+    let bucket = crate::http::generate_bucket_name();
+    let mut text = format!("{}\n", json!({"bucket": {"name": bucket, "stripe_count": 1}}));
+    text.extend((0..8000).map(|index| format_object(&bucket, &format!("{index:04}"), 1)));
+    import_text(&cluster, text, "").expect_success();
+    let listing = run_line(&cluster, &format!("partitions {bucket} --max-count 1")).expect_json();
+    let exported =
+        export_during_update(&cluster, &bucket, ["--partition", listing["partitions"][0].as_str().unwrap()]);
+    let renamed = exported.replace(&bucket, &crate::http::generate_bucket_name());
+    assert_eq!(import_text(&cluster, &renamed, "").expect_json()["imported_count"], 8002);
+}
+
+/// Turns on versioning and writes the last two keys while the export waits for its reader.
+fn export_during_update(cluster: &DevCluster, bucket: &str, options: [&str; 2]) -> String {
+    let mut command = cluster.build_client_command(PROGRAM);
+    let mut export = command.args(["export", "-"]).args(options).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut output, mut exported) = (BufReader::new(export.stdout.take().unwrap()), String::new());
+    output.read_line(&mut exported).unwrap();
+    for line in
+        ["bucket update NAME --versioning", "put NAME 7998 --size 1 --checksum 00", "delete NAME 7999"]
+    {
+        run_line(cluster, &line.replace("NAME", bucket)).expect_success();
+    }
+    output.read_to_string(&mut exported).unwrap();
+    assert!(export.wait().unwrap().success());
+    exported
+}
+
+#[test]
 fn export_and_import_a_bucket_whose_versioning_is_turned_on_meanwhile() {
     let cluster = get_shared_cluster();
     let bucket = cluster.connect_http(0).create_bucket();
     // More pages than the export buffers while nothing reads its output.
     let text: String = (0..8000).map(|index| format_object(&bucket, &format!("{index:04}"), 1)).collect();
     import_text(&cluster, text, "").expect_success();
-    let mut command = cluster.build_client_command(PROGRAM);
-    let mut export =
-        command.args(["export", "-", "--bucket", &bucket]).stdout(Stdio::piped()).spawn().unwrap();
-    let (mut output, mut exported) = (BufReader::new(export.stdout.take().unwrap()), String::new());
-    output.read_line(&mut exported).unwrap();
-    for line in
-        ["bucket update NAME --versioning", "put NAME 7998 --size 1 --checksum 00", "delete NAME 7999"]
-    {
-        run_line(&cluster, &line.replace("NAME", &bucket)).expect_success();
-    }
-    output.read_to_string(&mut exported).unwrap();
-    assert!(export.wait().unwrap().success());
+    let exported = export_during_update(&cluster, &bucket, ["--bucket", &bucket]);
     assert_eq!((list_object_lines(&exported).len(), exported.matches(r#"{"bucket":{"#).count()), (8002, 2));
 
     let file = tempfile::NamedTempFile::new().unwrap();
@@ -521,4 +540,42 @@ fn name_a_time_before_1970() {
     let text = format_object("photos", "key", 1).replace("2020-", "1969-");
     let output = import_text(&crate::cluster::get_shared_cluster(), text, "");
     output.expect_failure(1, "the time is 1969-02-03T04:05:06.789Z; expected 1970 or later");
+}
+
+#[test]
+fn export_partitions_whose_imports_restore_every_version() {
+    let (source, target) = (DevCluster::start(3), DevCluster::start(3));
+    let mut text = r#"{"bucket": {"name": "history", "versioning": true}}
+        {"bucket": {"name": "photos"}}
+        {"bucket": {"name": "unused", "stripe_count": 1}}
+        "#
+    .to_owned();
+    text.extend((1..=3500).map(|number| format_object("photos", &format!("key-{number}"), number)));
+    text.extend((1..=200).map(|number| format_object("history", &format!("key-{}", number % 20), number)));
+    import_text(&source, text, "").expect_success();
+    run_line(&source, "delete history key-0").expect_success();
+    let list_partitions = |options| {
+        let listing = run_line(&source, &format!("partitions {options}")).expect_json();
+        Vec::<String>::from_iter(
+            listing["partitions"].as_array().unwrap().iter().map(crate::http::get_string),
+        )
+    };
+    let (path, mut object_count) = (source.get_directory().join("export.jsonl"), 0);
+    for partition in list_partitions("--max-count 3") {
+        let exported = export_file(&source, &path, &format!("--partition {partition}"));
+        object_count += list_object_lines(&exported).len();
+        import_text(&target, &exported, &format_source_option(&source)).expect_success();
+        fs::write(&path, &exported[..exported.len() / 2]).unwrap();
+        run_line(&source, &format!("export {} --resume", path.display())).expect_failure(1, "of a partition");
+        fs::remove_file(&path).unwrap();
+    }
+    let [exported, restored] =
+        [&source, &target].map(|cluster| run_line(cluster, "export -").expect_success());
+    assert!(object_count == 3701 && list_object_lines(&restored) == list_object_lines(&exported));
+    assert!(restored.contains(r#""name":"unused""#));
+
+    let partition = &list_partitions("history --max-count 1")[0];
+    let exported = run_line(&source, &format!("export - --partition {partition}")).expect_success();
+    assert_eq!((list_object_lines(&exported).len(), exported.contains("photos")), (201, false));
+    run_line(&source, "export - --partition wrong").expect_failure(2, "partition");
 }
