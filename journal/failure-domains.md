@@ -17,6 +17,6 @@ The nodes of one domain start their searches at different nodes. The next host's
 
 Nodes keep the names only in memory, with their own version. Until its first report is answered, a restarted node uses the hosts, which can only misplace a standby until then.
 
-**Result.** In the tester's script on nine nodes, 0 of 96 standbys were on the shared host instead of 52, and every shard was writable 0.5 s after its failure.
+**Result.** In the reproducing script on nine nodes, 0 of 96 standbys were on the shared host instead of 52, and every shard was writable 0.5 s after its failure.
 
 **Not done.** An arbiter or an extra copy that had no other domain stays where it is. An arbiter in the third zone can share a host with any voter there, because a link serves many shards.

@@ -369,7 +369,7 @@ The [runs on separate machines](soak.md#second-failures-on-separate-machines) me
 
 ## The sixth check
 
-It covers release 0.4.0. The earlier lists still apply, and every earlier check still runs. A model that wrote none of the system compiled this list from the brief and `docs/`.
+It covers release 0.4.0. The earlier lists still apply, and every earlier check still runs. A model that wrote none of the system compiled this list from the requirements and `docs/`.
 
 | Promise | Source | How it is checked |
 |---|---|---|

@@ -3,8 +3,8 @@
 ## Problem
 
 Found by an independent model-run test of 0.3.0. One of nine nodes failed, and another zone failed 32 s later. All 48 shards of that node stayed
-without a leader, although each had standbys. Those were in the zones of the two live voters, so the loss took a voter and a standby. With 600 nodes, the
-tester estimated that 4 to 5% of zone losses find a node down, and half of those during a slow rolling restart.
+without a leader, although each had standbys. Those were in the zones of the two live voters, so the loss took a voter and a standby. With 600 nodes, a model-run
+review estimated that 4 to 5% of zone losses find a node down, and half of those during a slow rolling restart.
 
 ## Options
 
@@ -68,7 +68,7 @@ On four cores of a busy machine, one run each.
 
 | Run | Result |
 |---|---|
-| The tester's script | 0 of 144 shards unwritable, and all writable within 0.6 s |
+| The reproducing script | 0 of 144 shards unwritable, and all writable within 0.6 s |
 | Twelve idle processes, eight zone losses: directly after a graceful stop, 5 s after a crash, and each of these 0.2 to 1.4 s into the restart | All 192 shards writable within 0.4 to 0.9 s |
 | `zonemeta-simulator --churn`, 1,000 seeds with three zone losses each | Seed 947 failed. After its fix, seeds 900 to 1,899 passed |
 

@@ -30,4 +30,4 @@ In the model, with eight survivors, no leader keeps more than a third of one sha
 
 On nine processes on four cores, with one zone down, one range received about 50,000 gets/s. In one run, it first split between 9 and 18 s, and no node led over a quarter of it after 54 s.
 None of 4.8 million gets failed. That is the pace of a cluster without an outage, and misses our goal of 30 s. It took 118 splits, each with its interval without standbys.
-[A later change](long-outage.md) shortened both, and repeated the tester's workload.
+[A later change](long-outage.md) shortened both, and repeated that workload.

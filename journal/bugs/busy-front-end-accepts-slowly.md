@@ -13,6 +13,6 @@
 | 200 | The slowest took 19.5 s | 1.5 s |
 | 1,200 | 877 timed out after 20 s | All succeeded within 2.1 s |
 
-**Cost.** With the same batch on all listeners, the reviewer's flood of immediate retries completed 20 to 30% fewer puts, probably because all of its callers were connected.
+**Cost.** With the same batch on all listeners, the review's flood of immediate retries completed 20 to 30% fewer puts, probably because all of its callers were connected.
 
 **Test.** `accept_one_batch_of_connections_per_poll`.

@@ -8,9 +8,9 @@ With `get_status` or `list_buckets` every second, none succeeded for as long as 
 **Cause.** These calls [keep their connection](name-stays-at-isolated-proxy.md). The skipped change of address was not tried again, and overlapping commands prevented it for ever.
 
 **Fix.** Once the proxy has [refused calls or been silent](healthy-proxy-interrupts-commands.md) for 3 s, commands no longer keep the connection if other calls wait. After 10 s of failures each is interrupted only once, so it completes even if all proxies refuse.
-The tester's script then saw 5.9 to 7.2 s with nine proxies.
+The reproducing script then saw 5.9 to 7.2 s with nine proxies.
 
-**First attempt.** A command was never interrupted twice, and skipped changes advanced the backoff. With three proxies in the zone that was cut off, the tester still saw 11.6 s.
+**First attempt.** A command was never interrupted twice, and skipped changes advanced the backoff. With three proxies in the zone that was cut off, the script still saw 11.6 s.
 
 **Cost.** An interrupted creation or deletion of a bucket ends in `outcome_unknown`, as it does with a list of addresses.
 From 3 to 10 s after all proxies begin to refuse, the commands of a client with other calls can time out.

@@ -6,7 +6,7 @@
 
 **Cause.** Both took the next address in the resolver's order. The kernel accepts connections for a hung process, so each cost a timeout.
 
-**Fix.** After two addresses have failed within 30 s, both prefer the one with the shortest prefix in common with the latest. The tester's script then saw 3.6 and 4.4 s.
+**Fix.** After two addresses have failed within 30 s, both prefer the one with the shortest prefix in common with the latest. The reproducing script then saw 3.6 and 4.4 s.
 After one failure the resolver's order still applies, so that clients do not all move to the same distant addresses.
 
 **Cost.** The resolver's preference is overridden for 30 s. Zones that share one subnet gain nothing.

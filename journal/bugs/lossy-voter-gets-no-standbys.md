@@ -1,6 +1,6 @@
 # A live voter that received no entries got no standbys
 
-**Found by** the tester of the core, on nine real nodes.
+**Found by** a model-run test of the core, on nine real nodes.
 
 **Symptom.** One zone's links dropped packets above 1,400 bytes, or 60% of all packets, for 40 s. Of 36 shards, 0 and 22 to 23 had standbys.
 After the loss of one more node, 12 and 4 to 5 shards stayed unwritable. No data was lost.
@@ -18,11 +18,11 @@ the conditions for removing standbys are unchanged, and so is the downtime of a 
 **Result.** All 36 shards had standbys in four runs with the size limit and three with 60% loss. All were writable 1.1, 1.2, 7.7 and 7.8 s after the
 kill with the size limit, and within 1.1 s with the loss. The two long delays were not investigated.
 
-**Splits.** The tester then found a split's child without standbys after 31 s. A down node's last heartbeat dates its failure for every leader, but a lossy
+**Splits.** That test then found a split's child without standbys after 31 s. A down node's last heartbeat dates its failure for every leader, but a lossy
 voter's downtime restarted in the child. The child's first leader now continues the parent's downtimes. With eight splits 11 s into the fault, 36 of 44 shards
 had standbys 10 s later and three stayed unwritable after the kill; now all 44 have them, in two runs.
 
-**A cut link.** Before the fix, the tester once saw shards without a leader for 21 s when the link between the other two voters was cut as well. In 20 such cuts
+**A cut link.** Before the fix, that test once saw shards without a leader for 21 s when the link between the other two voters was cut as well. In 20 such cuts
 after it, at 60% loss, no shard was unwritable. In 15 of them, a call through one of the link's two ends [failed after 5 s](lossy-voter-prevents-relay.md).
 
 **A new leader** restarted a lossy voter's downtime. In a model-run review on nine loaded nodes, some shards had no standbys after 31 s, probably for that reason.

@@ -1,6 +1,6 @@
 # A lossy voter prevented the relay through a standby
 
-**Found by** a developer, with the core tester's load and checker on six real nodes.
+**Found by** a model-run test of the core, on six real nodes.
 
 **Symptom.** One zone lost 60% of its packets, and a link between two other nodes was cut for 20 s. The shards stayed writable, but in 15 of 20 cuts
 a call through one of the link's ends failed after 5 s.

@@ -9,7 +9,7 @@ and commands failed if they dialed that zone's address. With the proxies listed 
 
 **Fix.** After a refusal, the core emits `Effect::ChangeAddress`. If the name has another address, the host closes the connection, and the next dial puts the refusing address last.
 The interval between changes grows from 25 ms to 2 s. A connection stays while it carries an operator's command, which a proxy serves even if no shard answers, or a bucket's creation or deletion.
-In both variants of the tester's script, no call then failed from 10 s after the partition on.
+In both variants of the reproducing script, no call then failed from 10 s after the partition on.
 
 **Cost.** Calls in progress on the closed connection are repeated under their request IDs. While all proxies refuse, a busy client dials every 2 s.
 
@@ -21,7 +21,7 @@ In both variants of the tester's script, no call then failed from 10 s after the
 
 **Cause.** A silent connection is replaced only after 15 s, and the next dial began at the same address, which had completed its handshake.
 
-**Fix.** Suspicion of a proxy changes the address too. Within 15 s it does so again only without congestion, and once the calls that it interrupted have ended. A dial that is silent for 3 s also changes it, as does the replacement of a silent connection, for which a command waits. The tester's script then saw under 1 s.
+**Fix.** Suspicion of a proxy changes the address too. Within 15 s it does so again only without congestion, and once the calls that it interrupted have ended. A dial that is silent for 3 s also changes it, as does the replacement of a silent connection, for which a command waits. The reproducing script then saw under 1 s.
 
 **First attempt.** Every suspicion and each further 3 s of silence changed the address. An independent model-run review found that a response that took over 3.3 s to arrive then never completed.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The client changed an address only once it knew that its endpoints were proxies, which takes an answer.
 
-**Fix.** A seed's dial that completes no handshake within 3 s changes the address too. The tester's commands then succeeded in 3.7 to 4.7 s on a busy machine.
+**Fix.** A seed's dial that completes no handshake within 3 s changes the address too. The reproducing commands then succeeded in 3.7 to 4.7 s on a busy machine.
 A seed's connection stays after its handshake, because a large page of the map could otherwise never arrive.
 
 **Cost.** If a seed's name has several addresses, a handshake of over 3 s [takes further dials](slow-handshake-never-completes.md). Little of a command's default timeout remains after a hung address.

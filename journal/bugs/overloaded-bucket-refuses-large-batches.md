@@ -8,7 +8,7 @@
 By reading, a few such buckets also kept the calls of any other from waiting for memory.
 
 **Fix.** Such a body is refused for that reason only if its first 4 KiB name a bucket that has calls in progress, and whose next one would wait.
-A bucket's only call may wait beyond the budget. The limit on all parsed requests applies to both. In the tester's script, 52 of 52 batches then succeeded.
+A bucket's only call may wait beyond the budget. The limit on all parsed requests applies to both. In the reproducing script, 52 of 52 batches then succeeded.
 
 **Cost.** A body that names its bucket later is parsed before its rejection. With many buckets, waiting requests can take up to 1/10 of the memory instead of 1/30.
 

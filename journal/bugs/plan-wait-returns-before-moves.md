@@ -1,6 +1,6 @@
 # `admin plan --wait` returned before the moves to added nodes began
 
-**Found by** the tester of the operator's tools, on real nodes.
+**Found by** a model-run test of the operator's tools, on real nodes.
 
 **Symptom.** Under a fluctuating load, the command exited 0 after 4 s with no replica on three added nodes. The moves began 5 and 33 s later.
 
@@ -12,7 +12,7 @@ it as `planned_changes`. They are not directed. No message changes, so the comma
 
 **Rejected.** Setting `is_awaiting_reports` would delay every drain by up to 90 s, and the command even if nothing is to move.
 
-**Cost.** Such a status runs the planner once, in a read job. The tester's script now returns after 118 s, with 18 replicas on the added nodes.
+**Cost.** Such a status runs the planner once, in a read job. The reproducing script now returns after 118 s, with 18 replicas on the added nodes.
 
 **Remaining.** The command still returns while balancing waits for a zone that is down, lagging voters, an overload or unmeasured shards. Those have no time limit.
 

@@ -7,7 +7,7 @@
 **Cause.** Only a slow failure changed the address, and a full proxy rejects at once.
 
 **Fix.** The client also leaves an address after 2 s of nothing but rejections. It does not demote it, so an overload does not [send it back to a lost zone](python-returns-to-lost-zone.md).
-In four runs of the tester's script, the longest time without a success was then 5.1 s.
+In four runs of the reproducing script, the longest time without a success was then 5.1 s.
 
 **Cost.** While all addresses reject, the client reconnects every 2 s. If all others are demoted, it tries them again every 30 s.
 

@@ -8,7 +8,7 @@
 
 **Not built.** Probes in the background: pinging on demand costs nothing while the current proxy serves.
 
-**Elsewhere.** A tester saw no write for 5 to 20 s under TCP resets. After a reset, all calls waited behind one write, and later hops waited for tokens. Now all are repeated once the new connection answers. A [later run](#real-resets) used real resets.
+**Elsewhere.** A model-run test saw no write for 5 to 20 s under TCP resets. After a reset, all calls waited behind one write, and later hops waited for tokens. Now all are repeated once the new connection answers. A [later run](#real-resets) used real resets.
 
 **Cost.** If every proxy is unready, a call waits for its timeout, where an empty budget used to fail it early.
 
@@ -28,4 +28,4 @@ One Rust client with 32 callers put keys with `if_absent` for 40 s, on three nod
 | The nodes, all connections to them every 0.5 s | 0.05 s | 0.04 s |
 | The nodes, 2% of all TCP packets to them | 1.2 s | 0.91 s |
 
-No other put failed, and each acknowledged one was read back with its version. The tester's script was not found, and this one does not reproduce its 5 to 20 s with the earlier client either.
+No other put failed, and each acknowledged one was read back with its version. The reproducing script was not found, and this one does not reproduce its 5 to 20 s with the earlier client either.

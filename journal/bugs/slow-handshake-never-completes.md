@@ -10,7 +10,7 @@
 
 **First attempt.** With 6 s for the second dial, two hung addresses took 12.2 s instead of 8.8 s in virtual time.
 
-**Cost.** Such a client connects only on its third dial, after 11.7 s in the reviewer's script. A third hung address takes 6 s instead of 3 s, and further ones longer.
+**Cost.** Such a client connects only on its third dial, after 11.7 s in the review's script. A third hung address takes 6 s instead of 3 s, and further ones longer.
 
 **Test.** `complete_slow_handshake_with_seed_of_one_name`.
 

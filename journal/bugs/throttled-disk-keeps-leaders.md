@@ -9,7 +9,7 @@
 **Fix.** A disk is also slow once its write pressure has exceeded 0.75 for 2 s, while two or more peers, and most live ones, were below 0.5 (`disk_health.rs`). A follower slows its leaders to 0.75 at most, so above
 that a transfer gains something. The disk stays slow until 10 s after its pressure is below 0.5. A follower writes as much as a leader, so the evidence outlasts the transfer.
 
-**Other places.** The planner may still prefer the node, as the tester suspected. A slow disk outranks that preference, so no leader moves to it.
+**Other places.** The planner may still prefer the node. A slow disk outranks that preference, so no leader moves to it.
 
 **Cost.** Overload everywhere moves no leader. Neither does a slow disk while a zone is down, because every quorum then has it.
 
