@@ -19,6 +19,8 @@ pub struct LifecycleExpectation<'a> {
     pub origin_ms: u64,
     /// The most by which two correct clocks differ.
     pub max_clock_error_ms: u64,
+    /// Whether a clock has exceeded that error. A version can then be dated later than its request.
+    pub has_wrong_clock: bool,
     /// Whatever was due at this time must be missing from the final contents.
     pub expired_until: Timestamp,
 }
@@ -84,7 +86,9 @@ impl LifecycleExpectation<'_> {
                 (None, _) => false,
             };
             if !is_valid {
-                return Err(format!("{change:?} is early or has no cause, after the versions {versions:?}"));
+                return Err(format!(
+                    "{change:?} is early, is misdated or has no cause, after the versions {versions:?}"
+                ));
             }
             expiry_count += u64::from(request.is_none());
             previous_versions.push(versions.clone());
@@ -98,11 +102,13 @@ impl LifecycleExpectation<'_> {
         Ok(expiry_count)
     }
 
-    /// Whether a version that `step` has created is dated no earlier than its request.
+    /// Whether a version that `step` has created is dated within the time of its request.
     fn is_dated_correctly(&self, change: &Change, step: &Step<'_>) -> bool {
+        let [invoked_ms, completed_ms] =
+            [step.invoked_at, step.completed_at].map(|time| self.origin_ms + time.0 / 1_000_000);
+        let max_ms = if self.has_wrong_clock { u64::MAX } else { completed_ms + self.max_clock_error_ms };
         !matches!(step.observation, Observation::Write { mutation: Mutation::Put(_) | Mutation::Delete, .. })
-            || change.modified_at.0 + self.max_clock_error_ms
-                >= self.origin_ms + step.invoked_at.0 / 1_000_000
+            || (invoked_ms - self.max_clock_error_ms..=max_ms).contains(&change.modified_at.0)
     }
 
     /// Requires that an upload is missing only after a request to end it, or once it is due.

@@ -65,6 +65,7 @@ impl World {
             rules: &bucket.lifecycle_rules,
             origin_ms: ORIGIN_WALL_MS,
             max_clock_error_ms: 2 * MAX_CLOCK_ERROR_MS,
+            has_wrong_clock: self.faults.0.get("wall_clock_jump") > Some(&0),
             expired_until,
         };
         let expiry_count =
