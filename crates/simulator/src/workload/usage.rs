@@ -1,6 +1,6 @@
 //! Compares usage with listings, and runs traffic on a bucket with a quota.
 
-use zonemeta_checker::{RecordedCall, check_quota_rejections, compute_usage};
+use zonemeta_checker::{BucketContents, RecordedCall, check_quota_rejections, compute_usage};
 use zonemeta_protocol::{
     BucketCommand, BucketOptions, BucketRequest, BucketUpdate, DeleteObject, ErrorCode, ObjectContent,
     Operation, Output, PutObject, Quota, Reply, ShardId, Usage,
@@ -113,13 +113,17 @@ impl World {
         {
             return Ok(None);
         }
-        let (deadline, contents) = (self.get_time() + COUNT_TIMEOUT, self.fetch_contents(bucket)?);
-        loop {
+        let (deadline, mut contents) = (self.get_time() + COUNT_TIMEOUT, self.fetch_contents(bucket)?);
+        'comparison: loop {
             let is_counted = self.are_shards_counted(bucket)?;
             for prefix in ["", self.random.choose_item(&KEYS)] {
                 let (output, expected) =
                     (self.fetch_output(build_read(prefix))?, compute_usage(&contents, prefix));
                 if output != Output::Usage(expected) {
+                    let earlier = std::mem::replace(&mut contents, self.fetch_contents(bucket)?);
+                    if self.is_changed_by_late_writes(bucket, [&earlier, &contents]) {
+                        continue 'comparison;
+                    }
                     return Err(format!(
                         "bucket {bucket} has {output:?} with prefix {prefix:?}; expected {expected:?}"
                     ));
@@ -133,6 +137,18 @@ impl World {
             }
             self.run_until(self.get_time() + SECOND, |_| false)?;
         }
+    }
+
+    /// Whether two listings differ, and only in keys with a write whose outcome is unknown. A delayed request can still commit it.
+    fn is_changed_by_late_writes(&self, bucket: &str, [first, second]: [&BucketContents; 2]) -> bool {
+        let errors = self.workload.quota.calls.iter().filter_map(|call| call.result.as_ref().err());
+        let quota_ids = errors.filter_map(|error| error.request_id.as_ref());
+        let ids = Vec::from_iter(self.workload.unresolved_ids.iter().chain(quota_ids));
+        let [first_settled, second_settled] = [first, second].map(|contents| {
+            let is_settled = |key: &str| ids.iter().all(|id| id.bucket != bucket || id.key != key);
+            Vec::from_iter(contents.versions.iter().filter(|version| is_settled(&version.key)))
+        });
+        first.versions != second.versions && first_settled == second_settled
     }
 
     fn are_shards_counted(&mut self, bucket: &str) -> Result<bool, String> {
