@@ -123,6 +123,18 @@ impl World {
         shards.filter(|(_, replicas)| replicas.iter().any(is_waiting)).map(|(shard_id, _)| shard_id).collect()
     }
 
+    /// Whether some replica names an awaited node, and each one that does is on a node that was down while the shard's
+    /// voters changed. That is a listed case, in which a shard can still serve through its standbys.
+    fn is_each_wait_after_missed_change(&self) -> bool {
+        let replicas = self.list_replicas();
+        let mut waiting =
+            replicas.values().flatten().filter(|(_, status)| !status.awaited_nodes.is_empty()).peekable();
+        waiting.peek().is_some()
+            && waiting.all(|(node_id, status)| {
+                self.waits.may_wait(&ExposedNodes::default(), status.shard_id, &[get_node_index(*node_id)])
+            })
+    }
+
     /// Call while every shard is served without `lost_zone`.
     pub fn run_second_failure(&mut self, lost_zone: usize, exposed: &ExposedNodes) -> CheckResult {
         if !self.can_have_standbys(lost_zone) || !self.operator.is_finished() {
@@ -133,6 +145,7 @@ impl World {
         if let Err(failure) = self.wait_for_standbys(&survivors)? {
             // A standby's link waits like any other if its arbiters are lost with the zone.
             if !exposed.links.iter().any(|(node, peer)| survivors.contains(node) && survivors.contains(peer))
+                && !self.is_each_wait_after_missed_change()
             {
                 return Err(failure);
             }
