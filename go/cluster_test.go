@@ -50,7 +50,9 @@ func TestRunStreamedUnaryAndBatchOperations(t *testing.T) {
 	outcome := requireSuccess(client.GetOutcome(background, &zonemetav1.GetOutcomeRequest{RequestId: second.RequestId}))
 	requireEqual(t, outcome.GetVersion(), second.Version)
 	requireEqual(t, requireSuccess(client.GetBucket(background, &zonemetav1.GetBucketRequest{Bucket: "photos"})).Versioning, true)
-	requireEqual(t, getCode(client.CreateBucket(background, &zonemetav1.CreateBucketRequest{Bucket: "albums"})), "permission_denied")
+	_, denial := client.CreateBucket(background, &zonemetav1.CreateBucketRequest{Bucket: "albums"})
+	requireEqual(t, errors.Is(denial, ErrPermissionDenied), true)
+	requireEqual(t, strings.Count(denial.Error(), "permission_denied: "), 1)
 
 	puts, gets := &zonemetav1.BatchPutRequest{}, &zonemetav1.BatchGetRequest{}
 	for index := 0; index < maxBatchSize; index++ {

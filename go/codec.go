@@ -3,6 +3,7 @@ package zonemeta
 import (
 	"errors"
 	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/metadata"
@@ -103,7 +104,8 @@ func convertStatus(err error, trailer metadata.MD) *Error {
 	if len(codes) == 0 {
 		return nil
 	}
-	converted := &Error{Code: codes[0], Message: status.Convert(err).Message()}
+	// The status message starts with the code, which Error.Error adds again.
+	converted := &Error{Code: codes[0], Message: strings.TrimPrefix(status.Convert(err).Message(), codes[0]+": ")}
 	for _, value := range trailer.Get("zonemeta-retry-after-ms") {
 		retryAfterMs, _ := strconv.ParseUint(value, 10, 32)
 		converted.retryAfter = time.Duration(retryAfterMs) * time.Millisecond

@@ -20,6 +20,8 @@ var (
 	ErrNoSuchKey          = &Error{Code: "no_such_key"}
 	ErrNoSuchBucket       = &Error{Code: "no_such_bucket"}
 	ErrPreconditionFailed = &Error{Code: "precondition_failed"}
+	// ErrPermissionDenied means that the credential lacks the role or the bucket, or is revoked.
+	ErrPermissionDenied = &Error{Code: "permission_denied"}
 )
 
 // Error is the failure of a call. Unless it is ErrOutcomeUnknown, the call has had no effect and will have none. An
