@@ -101,6 +101,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Committing on an incomplete replica](tail.md)
 - [Enforcing a workload's environment on one machine](testbed.md)
 - [Named credentials](tenants.md)
+- [An independent trial of tenants, diagnosis, containers and clients](operations-trial.md)
 - [Text in records](text-records.md)
 - [Transport and threads](transport.md)
 - [Uncached reads: direct I/O and io_uring](uncached-reads.md)
