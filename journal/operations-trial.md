@@ -42,7 +42,7 @@ The first run reported leaks that were the check's own error: a denial repeats t
 
 ## Revocation and faults
 
-Each trial had 16 callers, one per interface on three nodes and a proxy, and six `read_changes` that waited. A change was written 10 s after the command, and none of those returned it.
+Each trial had 16 callers, one per interface on three nodes and a proxy, and six `read_changes` that waited. A change was written 10 s after the command, and none of those returned it (checked on the earlier build only).
 
 | Case, one trial per build | Start of the last served request, after the command had returned |
 |---|---|
@@ -63,7 +63,7 @@ So only a server's first tenant waits for the controller's election. A tenant's 
 
 ## Audit log
 
-16 administrative commands each had one line with their caller: as `administrator`, as a named administrator on a node, and through a proxy, which adds its own. So had the creation and release of holds.
+17 administrative commands each had one line with their caller: as `administrator`, as a named administrator on a node, and through a proxy, which adds its own. So had the creation and release of holds.
 Newlines, quotes, terminal escapes, U+2028 and U+202E in bucket names and keys were escaped, and forged no line. Denied requests have none.
 The lines of `admin waive` and `admin recover` were not seen, because neither had anything to do.
 
