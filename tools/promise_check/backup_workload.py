@@ -101,6 +101,8 @@ class BackupWorkload:
             await asyncio.sleep(2)
             arguments = ["restore", self.location, "--as-of", format_time_ms(restore.as_of_ms)]
             arguments += ["--source-inventory", str(self.options.inventory_path)]
+            # Without the target's inventory, the restore needs every node to store its recovery epoch.
+            arguments += ["--inventory", str(self.directory / "cluster" / "inventory.toml")]
             command = asyncio.create_task(self.complete_command(cluster.get_command_line(), *arguments))
             await asyncio.wait([command], timeout=self.random.uniform(0.3, 3))
             lost_node.send_signal(signal.SIGKILL)

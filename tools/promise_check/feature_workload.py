@@ -186,7 +186,6 @@ class FeatureWorkload(ModelWorkload):
 
     async def read_partition(self, read: FeedRead, partition: str, is_finished: Callable[[], bool]) -> bool:
         """Returns False at a gap. It discards some pages, as a consumer does that restarts from its stored cursor."""
-        start_s = time.monotonic()
         while not is_finished():
             position = {"cursor": read.cursors[partition]}
             if not position["cursor"]:
@@ -195,9 +194,9 @@ class FeatureWorkload(ModelWorkload):
             request = {"partition": partition, "max_changes": max_changes, "wait_ms": 200, "timeout_ms": 5000}
             call = await self.bulk_client.retry_until_definitive("read_changes", request | position)
             if call.status != 200:
-                # A read without a cursor covers the whole run.
+                age_s = (get_time_ms() - read.resolved_times_ms.get(partition, read.start_time_ms)) / 1000
                 violation = Violation("change_feed", "a cursor expired within the retention", [call])
-                self.record.gaps.append((start_s if not read.resolved_times_ms else 0, call.end_s, violation))
+                self.record.gaps.append((call.end_s - age_s, call.end_s, violation))
                 return False
             if self.random.random() < 0.9:
                 for message in read.add_page(partition, call.response):
@@ -241,14 +240,15 @@ class FeatureWorkload(ModelWorkload):
         )
 
     async def read_back(self) -> None:
-        """Also reads the whole feed again, and a part of it from a `start_time`."""
+        """Also reads the whole feed again, and a random part of it."""
         await self.compare_states()
         for bucket in FEATURE_BUCKETS:
             await self.check_usage(bucket)
             await self.check_scan(bucket, [])
             for partition in await list_partitions(self.client, bucket, 100):
                 await self.client.list_entries("list_garbage", {"partition": partition, "min_age_ms": 0}, "entries")
-        times_ms = [change.latest_ms for changes in self.record.changes.values() for change in changes]
-        new_reads = [await self.start_read(None, time_ms) for time_ms in (0, self.random.choice(times_ms))]
+        # Without a `start_time`, a read would skip what a full disk has removed.
+        times_ms = [change.earliest_ms for changes in self.record.changes.values() for change in changes]
+        new_reads = [await self.start_read(None, time_ms) for time_ms in (min(times_ms), self.random.choice(times_ms))]
         for read in (*self.record.open_reads, *new_reads):
             await self.drain_feed(read)
