@@ -78,7 +78,7 @@ With the epoch advanced before the bucket's deletion, `import_into_recreated_buc
 | The same, without the split requests | 68, **56**, 82, 82 | 75 to 98 |
 | `5320919e`, one run at a load average near 100 | 73 | 80 |
 
-The requests were not the cause. While all shards got standbys, workers stalled, thousands of shards lost their leaders, and each new leader of the controller collected reports for 9 s.
+The requests were not the cause. While all shards got standbys, `get_status` showed no leader for thousands of them, and each new leader of the controller collected reports for 9 s.
 A profile had 17% of all samples in `is_replica_intact`, which read every entry of the marker for each standby. Only a voter's entry can cover another shard, so a standby now reads its own.
 `record_replicas` had a second quadratic loop. The fix's own gain was not measured apart from that one run.
 
