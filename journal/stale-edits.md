@@ -85,6 +85,10 @@ fingerprints to the preceding one. So for each version, it and the newer ones to
 current there is no newer one, so a put whose condition holds is checked against every relocation since its get. Only the deletion of an old
 version that has fingerprints reads one more row. `refuse_the_earlier_locations_of_a_version_that_was_relocated_behind_a_marker` tries each order.
 
+That left one gap, which seed 13084 of `08e8b2b7` found. The deletion of the current record passed its fingerprints only to a version that it promoted, and not to a marker
+below it. Once that marker was deleted too, a put could name released bytes, even with `if_revision`. The marker now inherits them. The write had already read its row.
+`refuse_the_earlier_locations_after_a_relocation_above_a_marker` fails without that.
+
 ## What remains the caller's obligation
 
 **An unconditional put after a delete.** It is indistinguishable from the put of a new object, and the same put is possible without any relocation.

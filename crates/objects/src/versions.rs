@@ -28,7 +28,12 @@ impl ObjectMachine {
             }
             let keeps_record = evaluation.record.is_some() && !before.is_current;
             let promoted = if keeps_record { None } else { find_promoted_row(related, version)? };
-            let preceding = decode_row(related.preceding_version.as_ref())?;
+            // A marker below the current record is not promoted, but must inherit its fingerprints too.
+            let preceding = decode_row(if before.is_current {
+                related.newest_versions.first()
+            } else {
+                related.preceding_version.as_ref()
+            })?;
             let change = KeyChange::DeleteVersion {
                 before,
                 promoted: promoted.as_ref(),

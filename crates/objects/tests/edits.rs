@@ -207,6 +207,25 @@ fn refuse_the_earlier_locations_of_a_version_that_was_relocated_behind_a_marker(
 }
 
 #[test]
+fn refuse_the_earlier_locations_after_a_relocation_above_a_marker() {
+    for deletion_order in [[0, 1], [1, 0]] {
+        let mut key = TestKey::new(true, &build_locations([1]));
+        let first = key.get_record();
+        assert!(key.try_put(&build_locations([2])));
+        let condition = Condition::IfRevision { revision: key.get_record().revision, version: None };
+        let marker = get_version(key.execute_write(Condition::None, Mutation::Delete));
+        assert!(key.try_put(&build_locations([4])));
+        key.relocate_version(&first, &build_locations([3]));
+        let versions = [marker, key.get_record().version];
+        for index in deletion_order {
+            key.execute_write(Condition::None, Mutation::DeleteVersion { version: versions[index] }).unwrap();
+        }
+        assert!(!key.try_write(condition, Mutation::Put(first.content)), "deletion_order={deletion_order:?}");
+        assert!(key.try_write(condition, build_mutation(&build_locations([3]))));
+    }
+}
+
+#[test]
 fn refuse_a_completion_with_released_bytes_and_keep_its_upload() {
     let mut key = TestKey::new(false, &build_locations([1]));
     let upload_id =
