@@ -95,7 +95,9 @@ impl LifecycleClock {
         let is_latest_wrong = time_ms > 0
             && latest_ms > time_ms + step_ms.max(0) as u64 + MAX_STEP_INCREASE_MS
             && earliest_ms + MAX_CORRECTION_MS >= time_ms;
-        Timestamp(time_ms.max(if is_latest_wrong {
+        // After a stop of the monotonic clock, both this clock and the estimate of the median lag until the next heartbeats.
+        let min_ms = time_ms.max(request_ms.min(wall_ms));
+        Timestamp(min_ms.max(if is_latest_wrong {
             request_ms.min(latest_ms).max(earliest_ms)
         } else {
             latest_ms
@@ -111,6 +113,18 @@ impl LifecycleClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn date_record_after_stop_of_monotonic_clock_by_request_and_wall_clock() {
+        let (stale_ms, true_ms) = (1_800_000_000_000, 1_800_000_060_000);
+        let median_clock = MedianClock { earliest_ms: stale_ms, latest_ms: stale_ms };
+        let mut clock = LifecycleClock::new(ClockState::default(), None);
+        clock.advance_time(MonotonicTime(0), median_clock);
+        assert_eq!(clock.get_write_time(median_clock, true_ms, true_ms), Timestamp(true_ms));
+        for (wall_ms, request_ms) in [(true_ms, stale_ms), (stale_ms, true_ms)] {
+            assert_eq!(clock.get_write_time(median_clock, wall_ms, request_ms), Timestamp(stale_ms));
+        }
+    }
 
     #[test]
     fn date_record_by_later_clock_until_median_is_known() {
