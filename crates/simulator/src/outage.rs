@@ -335,7 +335,7 @@ mod tests {
         world.run_until(world.get_last_delivery_time(), |_| false).unwrap();
         let start_time = world.get_time();
         assert_eq!(world.wait_for_commits(), Ok(Some(Vec::new())));
-        world.restart_survivors(&[]).unwrap();
+        world.restart_survivors(&[0]).unwrap();
         let delay = world.get_time() - start_time;
         assert!((RESTART_DELAY..RESTART_DELAY + PROBE_INTERVAL).contains(&delay), "delay={delay}");
     }
