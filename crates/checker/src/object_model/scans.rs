@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use zonemeta_protocol::{Location, MonotonicTime, Mutation, ScanEntry, ScanItem};
+use zonemeta_protocol::{Location, MonotonicTime, Mutation, Operation, ScanEntry, ScanItem};
 
 use super::BucketHistory;
 use super::observation::{Observation, Step, WriteResult, collect_steps};
@@ -26,10 +26,17 @@ enum ItemId {
 pub fn check_scans(history: &BucketHistory, scans: &[CompletedScan]) -> Result<u64, String> {
     let (keys, mut required_count) = (collect_steps(&history.calls)?, 0);
     for scan in scans {
+        // A scan of all buckets can meet one name twice, and an import can give the second bucket the same version.
+        let has_recreation = history.calls.iter().any(|call| {
+            matches!((&call.operation, &call.result), (Operation::DeleteBucket { .. }, Ok(_)))
+                && call.invoked_at <= scan.completed_at
+                && call.completed_at >= scan.invoked_at
+        });
         let mut returned = BTreeSet::new();
-        if let Some(entry) =
-            scan.entries.iter().find(|entry| !returned.insert((&entry.key[..], get_item_id(entry))))
-        {
+        if let Some(entry) = scan.entries.iter().find(|&entry| {
+            !returned.insert((&entry.key[..], get_item_id(entry)))
+                && (!has_recreation || scan.entries.iter().filter(|&other| other == entry).count() > 1)
+        }) {
             return Err(format!("a scan has returned {entry:?} twice"));
         }
         for (&key, key_history) in keys.iter().filter(|(_, history)| !history.has_unresolved_write) {
