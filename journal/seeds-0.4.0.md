@@ -1,0 +1,54 @@
+# The seeds of release 0.4.0
+
+The release needs 100,000 seeds without a lost write or a wrong answer. The new code had run only seeds 0 to 1,999, and 400 with `--churn`.
+The last long run was that of `078979a`: one of 100,000 seeds [failed](bugs/standby-announcement-deposes-leader.md), in 47 minutes on 32 cores.
+
+## Runs
+
+All ran at the lowest priority on 26 cores of a busy machine, and got between a fiftieth and most of them.
+
+| Commit | Seeds | Failed | With `--churn` | Failed |
+|---|---|--:|---|--:|
+| `cb2f6dbd` | From 2,000 to beyond 8,961, stopped without a count | 2 | 36 processor minutes from 400, without a count | 0 |
+| `83bb3cb6` | 100,000 to 102,999 | 2 | 10,000 to 10,199 | 0 |
+| `08e8b2b7` | 23,800 below 26,000 | 11 | 130 | 0 |
+
+## Failures
+
+| Seed | Kind | Cause | State |
+|---|---|---|---|
+| 13084 | **Wrong answer** | A put could name [bytes that a relocation had released](stale-edits.md#relocations-behind-a-marker) | Fixed in `a55932e7` |
+| 14983, 15444, 15691, 20170 | **Wrong answer** | A record was [dated early](bugs/paused-leader-dates-record-early.md) after a pause of all voters | Fixed in `fb8d7887` |
+| 8961 | Outage | A [wiped standby did not answer](bugs/wiped-standby-stays-silent.md) | Fixed in `c3ecefea` |
+| 102289 | Outage | A [transfer kept a long timeout](bugs/transfer-keeps-long-timeout.md) | Fixed in `02940162` |
+| 102658 | Outage | Two members [renewed each other's bound](bugs/zone-repeats-stale-bound.md) | Fixed in `08e8b2b7` |
+| 10407 | Outage | A [lossy voter had recorded no start](bugs/unsupported-voter-records-no-start.md) | Known issue |
+| 7672 | Check | The feed's checker gave the first of two deletes of one version to the request that began first | It now chooses by the later changes |
+| 2836 | Check | A delete with an unknown outcome committed between the listing and `get_usage` | It compares again if only such keys have changed |
+| 7694 | Check | The wait for standbys lacked the listed case of a voter that was down during a change of the voters | Added; a waiver must end it |
+| 18860 | Check | A scan of all buckets met two buckets of one name, each with an imported version 99 | Different entries may share a version if the scan overlaps a deletion |
+| 15521 | Check | Two nodes rebooted together, which is a listed wait. The operator reads the status once, after 4 s, and the node named its wait 0.2 s later | Open. A later read would lengthen the limit |
+| 19936 | Check | A put with an unknown outcome waited 20 s in a paused node, and then committed in a shard that needed no recovery. The history after a recovery omits such writes | Open. To keep them all would also excuse them in recovered shards |
+
+One wrong answer was found on real processes instead: a restart added the host's uptime to the lifecycle clock. No check bounded `modified_at` from above.
+One does now while the clocks are correct, and it finds that bug in seed 10.
+
+## Deliberate bugs
+
+`mutations/run` found all 32 at `eb0e465d`, in 40 minutes with incremental builds. Four patches no longer applied, and were rewritten. Three are found by scenario tests, which it now runs.
+`keep-removed-leader` took 530 seeds instead of 91, and `keep-absent-vote` 182.
+
+Four tests of lost writes had never been seen to fail. With the fixes of `5ffdf3bb`, `2be525bd`, `683debd3` and `4ddc9c58` disabled in one build, each failed at its own assertion.
+
+## The cost of a seed
+
+The profile is flat: `memmove` has 7%, the allocator 4%, and no function of ours over 3%. We changed no code for speed.
+Each pair below ran once, side by side on the busy machine.
+
+| Build | Processor time per seed |
+|---|---|
+| Release, against thin link-time optimization with a profile and 16 code generation units | 0.97 s and 0.93 s, on commits whose event counts differ by 2% |
+| That, against one unit | 0.91 s and 0.72 s, with equal event counts |
+
+A profile of one unit gives 16 units little, probably because it names local functions by their unit. It also stops matching once a version or a dependency changes the symbol names.
+Fat link-time optimization took 15 minutes per build on that machine, so the long runs used the thin kind, with the symbol names held fixed.
