@@ -59,8 +59,8 @@ class KeyState:
         return self.relocated_blob_ids.get(record["version"], set()) if record else set()
 
     def add_relocated_blob_ids(self, blob_ids: set[str], version: int | None = None) -> None:
-        if record := self.get_record(version):
-            self.relocated_blob_ids.setdefault(record["version"], set()).update(blob_ids)
+        """`version` defaults to the newest version or marker."""
+        self.relocated_blob_ids.setdefault(version or max(self.versions), set()).update(blob_ids)
 
     def undoes_relocation(self, owners: list[Json]) -> bool:
         """Whether `owners` name a relocated blob that the current record does not reference."""
@@ -121,12 +121,12 @@ class KeyState:
 
     def delete_object(self, request: Json, response: Json) -> bool:
         if "version" in request:
-            inherited_ids = self.get_relocated_blob_ids()
             if removed := self.versions.pop(request["version"], None):
                 promoted = self.get_record() if request["version"] > max(self.versions, default=0) else None
                 fields = {"is_delete_marker": removed["is_delete_marker"], "promoted_record": promoted}
                 self.add_change("delete_version", request["version"], is_latest=False, **fields)
-            self.add_relocated_blob_ids(inherited_ids)
+                if preceding := max((each for each in self.versions if each < request["version"]), default=0):
+                    self.add_relocated_blob_ids(self.relocated_blob_ids.get(request["version"], set()), preceding)
         elif self.is_versioned:
             self.versions[response["version"]] = {"version": response["version"], "is_delete_marker": True}
             self.add_change("delete", response["version"])
