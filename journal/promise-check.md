@@ -417,6 +417,20 @@ Three runs on `cb2f6dbd` reported a violation:
 | The same, with evictions | A decommission exceeded 300 s | The machine's disk had under 5% free. `admin plan` named that for every shard |
 | 9 nodes, half of the scenarios | Not every shard had an extra copy after 120 s | The run's splits had made 653 shards, and the planner added 5 copies per second throughout. The limit stays; shorter slices have fewer shards |
 
+### The repetition after the freeze
+
+[The docs](../docs/development/promise-check.md#result) have the results. Six slices on `5320919e` were repeated, one of them twice, with the same seeds and limits:
+
+| Runs | Report | Cause |
+|---|---|---|
+| 3 nodes, slice 0 | Nine changes were missing from the final read of the feed | An error of the check. That read had no `start_time`, so it skipped what a full disk had trimmed; the three consumers had them all. It now starts before the first change |
+| 9 nodes, slice 1 | A restore exited with 5 until the timeout | An error of the check. Without the target's inventory, a restore needs every node, and one had been killed. The docs now say so for `restore` |
+| 3 nodes, slices 1 and 2; 9 nodes, slices 4 and 5 | Calls had no definitive answer for 60 s | All four clusters stalled in the same 80 s. The tool's own sends were up to 47 s late, and a node measured a tenth of its cores' speed. All resumed together |
+| 9 nodes, slice 4, again | Two shards had no leader for over 120 s | **The known issue** of a survivor that fails while its shard splits during an outage. The split was requested 1.0 s before the kill, and the shards were its parent and child. That run has no read-back, so the slice ran a third time |
+
+`5552285e` has two later fixes of wrong answers that the simulator found, and a faster restore. It ran the contract probes, and `kill_zone`, `pause_zone`, `kill_all`, `restart_repeatedly`, `empty_disk` and
+`partition_zone` with seeds 70 and 71. Before the freeze, `remote.py` passed on three local nodes with TLS, as a named administrator, through six kills and pauses.
+
 ### Reviews for 0.4.0
 
 | Change | Assessment |
@@ -433,3 +447,20 @@ Three runs on `cb2f6dbd` reported a violation:
 | `f9860722`, `b45d36d8`, `1f341f84` | Equivalent to the code that they replace |
 | `02940162`, `08e8b2b7` | They change only when a transfer ends and a query is sent |
 | The error rules of the Go and asyncio clients | Correct by reading |
+| `a55932e7`, `fb8d7887`, `7ec1bf23` | Correct by reading. The reference model now passes fingerprints through markers too |
+| `8e049655`, `67e40d06`, `7d653db8`, exemptions of the simulator | Each is limited to documented behavior: a late commit, a listed wait, and a recreation during a scan |
+
+## Results before 0.4.0
+
+| Commit | Cluster | Faults | Calls | Violations |
+|---|---|---|---|---|
+| `be202b7` with the fix of `8692df4` | 3 nodes on one machine | The contract probes, and all scenarios at the default rate | 3.1 million | None |
+| The same | 9 nodes on one machine | All scenarios, in two slices at `--rate 400` | | None |
+| `36296d6` | 3 and 9 nodes on one machine, beside other tests | The contract probes, and all scenarios on each size, in four slices at `--rate 400` with seeds 90 to 93 | 1.66 million | None |
+| `a138385` | Nine machines with TLS | [106 in 30 minutes](soak.md#second-failures-on-separate-machines) | 3.4 million | **35 `availability`** in one outage of 17 s: a third node failed while a wiped survivor's rebuild was stuck. `df07d11` fixes that rebuild |
+| `df07d11` | Nine machines with TLS | That sequence alone, in 85 s | 171,000 | None |
+
+Apart from its one outage and 101 s of exempt time, the 30-minute run had at most 8.3 s between a probe key's acknowledgements,
+with the probe interval of 2 s. It precedes two fixes to the standbys, and has not been repeated in full.
+
+The separate machines were virtual, with 4 cores each. The long run used `--duration-s 1840 --seed 51`, a proxy, and the benchmark's load beside it.
