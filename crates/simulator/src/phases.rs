@@ -103,6 +103,16 @@ impl World {
         let mut repeated_operations = Vec::new();
         for (operation, result) in self.workload.results.take().unwrap_or_default() {
             match result {
+                // The verification can be the first read of a corrupted table. The rows must then be repaired.
+                Ok(Output::Verification(verification))
+                    if retry_count > 0
+                        && self.faults.0.get("file_corruption") > Some(&0)
+                        && verification.replicas.iter().any(|(_, digest)| {
+                            digest.is_some_and(|digest| digest.damaged_range_count > 0)
+                        }) =>
+                {
+                    repeated_operations.push(operation)
+                }
                 Ok(Output::Verification(verification)) => {
                     check_digests_agree(&verification)?;
                     // A replica that a snapshot takes past the verification's log index has no digest.
