@@ -140,8 +140,10 @@ fn start_short_call(context: &mut Context, tag: u32, request: CallRequest) {
     context.start_call_with_options(tag, request, Options { timeout, ..context.progress.options });
 }
 
-/// `reply` is from a shard of the bucket of `entry`.
+/// `reply` is from a shard of the bucket of `entry`. Its generation is lower only if a recovery has lost that update.
 fn is_confirmed(entry: &CatalogEntry, reply: &Reply) -> bool {
-    !matches!(reply, Reply::BucketSettings(settings)
-        if **settings != BucketSettings::default() && !settings.has_same_values(&entry.get_settings()))
+    let Reply::BucketSettings(settings) = reply else { return true };
+    let cached = entry.get_settings();
+    settings.generation >= cached.generation
+        && (**settings == BucketSettings::default() || settings.has_same_values(&cached))
 }

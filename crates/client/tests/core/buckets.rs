@@ -376,3 +376,24 @@ fn query_the_catalog_for_get_bucket_only_if_a_shard_does_not_confirm_the_cached_
     harness.answer_bucket_query(CatalogEntry { version: 6, ..build_entry(&[1], None) });
     assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
 }
+
+#[test]
+fn return_no_cached_update_that_a_recovery_has_lost() {
+    // In the second case, a write has brought the shard the setting from a cache.
+    for versioning in [false, true] {
+        let mut harness = Harness::new();
+        let mut updated = CatalogEntry { version: 3, ..build_entry(&[], Some(1)) };
+        updated.current.as_mut().unwrap().is_versioned = true;
+        updated.updates.published.generation = 2;
+        harness.submit(Operation::GetBucket { bucket: BUCKET.into() });
+        harness.answer_next(1, Ok(Reply::BucketSettings(Box::new(updated.get_settings()))));
+        harness.answer_bucket_query(updated);
+        assert!(matches!(harness.take_output(), Output::Bucket(bucket) if bucket.versioning));
+
+        harness.submit(Operation::GetBucket { bucket: BUCKET.into() });
+        let settings = BucketSettings { versioning, ..BucketSettings::default() };
+        harness.answer_next(1, Ok(Reply::BucketSettings(Box::new(settings))));
+        harness.answer_bucket_query(CatalogEntry { version: 9, ..build_entry(&[], Some(1)) });
+        assert!(matches!(harness.take_output(), Output::Bucket(bucket) if !bucket.versioning));
+    }
+}
