@@ -95,6 +95,16 @@ mod tests {
         }
     }
 
+    /// A known issue. Two clocks do not show which one is wrong, and the later one could expire the whole log.
+    #[test]
+    fn date_first_change_of_new_leader_by_the_earlier_of_two_clocks() {
+        let mut clock = CommitClock::new(start_clock().get_next_stamp());
+        let (behind_ms, time_ms) = (START_MS + HOUR_MS, START_MS + 9 * HOUR_MS);
+        assert!(
+            assign_time(&mut clock, 0, [time_ms, behind_ms, time_ms]) <= behind_ms + MAX_LEADER_OFFSET_MS
+        );
+    }
+
     #[test]
     fn catch_up_after_a_time_without_a_leader() {
         let mut clock = CommitClock::new(start_clock().get_next_stamp());
