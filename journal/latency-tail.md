@@ -163,9 +163,84 @@ and the ranges overlap, so these runs do not establish a gain in the outage's p9
 
 **Wrong guess.** On three nodes, the outage's median window had fallen to 15 to 17 ms, and only the return seemed to remain. That does not hold on nine nodes of this machine. These runs were not profiled.
 
+## The outage on nine nodes
+
+These runs used that virtual machine, 2.5M or 3M objects per node, and outages of 20 to 34 s. **Its host has other tenants, and equal runs differ by more than any change below gains.**
+
+### Where the time goes
+
+A survivor is simply saturated: 14,000 requests/s leave 71 µs each. Its rounds fall from 3,000 per second to between 125 and 2,400, and up to 620 sockets wait to be read, which is 44 ms.
+No evaluation took over 13 ms in the sampled seconds, and the creation of standbys at 15 s did not stand out from the rest of the outage. One profile of `cb2f6dbd` over 5 s:
+
+| Part | Share of the core |
+|---|--:|
+| Worker in user mode | 50% |
+| Within it: `memmove`; allocation; filters; index searches. No other function exceeds 1.2% | 6%; 2%; 2%; 2% |
+| `sendto` | 28% |
+| Within it: the receiver's work, which loopback charges to the sender; within that, waking the client's thread | 20%; 11% |
+| `recvfrom`; io_uring; reads of the page cache; page faults | 4.5%; 3.3%; 2.2%; 1.4% |
+| Merges; log thread; flushes | 4.3%; 1.6%; 0.8% |
+
+Without the receiver's work an operation costs about 57 µs, but loopback also spares the node the TCP processing of the request. A connection carries eight requests per second, so nothing shares a packet.
+
+The return adds snapshots (4.7%) and more than doubles the received peer frames, for the 10 s until the leaders have moved. The handshakes run on the returning nodes, which have idle time.
+A few percent of overload then become hundreds of milliseconds.
+
+### Each change
+
+Each cell is one run at 9,200: the median and the worst window's p99 in the outage, and the worst at the return, in ms. Only cells of one column ran on the same host.
+
+| Build | First series | Second series | Third series: zone 0; zone 1 | Decision |
+|---|---|---|---|---|
+| `cb2f6dbd` | 89, 140, 253 | | | |
+| With fat link-time optimization and one codegen unit | 60, 85, 176 | | | Not kept. The build took 11 minutes instead of 3 |
+| Prefetching of connections, a 4-ary index search, and one advance per shard and round (`f9860722`, `b45d36d8`) | | 585, failed, failed | | Kept. They address about 4% of the profile, and have no measurement of their own |
+| Those, with huge pages and a `purge_delay` of 1 s | | 97, 249, 872 | | Not kept. It takes 80 MiB more of 512, and [such nodes were killed](bugs/outage-exceeds-memory-limit.md) |
+| And thin link-time optimization | | 79, 462, failed | | |
+| And a longest cycle of 12 ms, and a `max_delay` of 8 ms | | **27, 36, 40; met** | | |
+| No huge pages; a cycle of 12 ms, and no delay on sparse connections (`63b98e7f`) | | | 152, 187, 407; 96, 185, 331 | Kept |
+| That with a cycle of 8 ms | | | 411, 626, 1,204; 87, 201, 606 | |
+| That with thin link-time optimization | | | 82, 117, 499; 134, 167, 1,269 | Not kept. No gain is visible, and every test binary would pay |
+| That with a `purge_delay` of 10 ms, and 3% for snapshots in place of 8% | | | 107, 136, 242; 116, 226, 610 | Not kept. No gain is visible, for 30 MiB more |
+
+**Wrong guess.** We took the one run that met the target for a gain of the intervals. The third series has similar intervals and misses, so a quieter host or the huge pages mattered more.
+The cycle of 12 ms stays because the return was better in both pairs. The delays went by calculation: at a gap of 130 ms they merge under 1% of the packets, and add up to 15 ms. Neither gain is established.
+
+### Cost elsewhere
+
+Three nodes on six reserved cores of a busy Intel Xeon (model 207), in alternating runs of `cb2f6dbd` and `5320919e`. Each figure is one run's worst window in ms.
+
+| Workload | Before | After |
+|---|---|---|
+| `zone-loss.toml` at 40,000 | 51, 44, 48, 52 | 37, 30, failed, 268 |
+| `many-clients.toml` at 18,000, with 999 TLS clients | 29, 27, 25 | 25, 32, 61 |
+| `production.toml` with 1,800 clients, 2M objects per node and 384 MiB | 46, 34, 54 | 33, 109, 32 |
+
+In the failed run the generator fell 67 s behind, while other programs on the machine stalled too. The fourth pair repeated that zone, and its second run had a schedule lag of 17 ms.
+The 268, 61, 109 and 54 all precede the fault. At 40,000, the compaction debt still grew at the end of three runs before and two after, so only the run with 37 met the whole target.
+
+## Release 0.4.0 against 0.3.0
+
+The method is that of [the earlier comparison](#nine-nodes-against-030), with touched memory, and `58dce665` in place of `9415cd46`. Runs are in their order. None had a violation, an error or an unenforced limit.
+The last column is the time for which the 32 virtual cores waited for the host, which is known only for each two runs of `58dce665` together.
+
+| Build | Lost zone | Operations/s per core | Missed windows of 140 | Unsuccessful operations | Writable, s | Worst write p99: before; outage; return | Outage's median | CPU per operation, µs | Wait, s |
+|---|---|--:|--:|--:|--:|---|--:|--:|--:|
+| 0.3.0 | 0 | 9,200 | 112 | 490,466 | 1.16 | 80; failed; failed | Failed | 92.8 | 71 |
+| `58dce665` | 0 | 9,200 | 66 | 0 | 0.90 | 22; 148; 297 | 105 | 85.1 | 15 |
+| | 0 | 7,500 | 19 | 0 | 0.64 | 15; 112; 113 | 35 | 98.6 | |
+| 0.3.0 | 1 | 9,200 | 70 | 36,989 | 1.03 | 29; 272; failed | 164 | 88.2 | 4 |
+| `58dce665` | 1 | 9,200 | 59 | 0 | 0.79 | 23; 184; 136 | 75 | 84.2 | 389 |
+| | 1 | 6,500 | 69 | 4,357 | 0.63 | 28; 1,147; 741 | 35 | 112.2 | |
+| 0.3.0 | 2 | 9,200 | 98 | 652,747 | 0.82 | 227; failed; failed | Failed | 90.2 | 405 |
+| `58dce665` | 2 | 9,200 | 97 | 20,749 | 0.85 | 223; 1,319; failed | 72 | 83.7 | 775 |
+| | 2 | 5,500 | 10 | 0 | 0.65 | 43; 27; 60 | 21 | 128.7 | |
+
+**Every run missed the target.** In each pair, `58dce665` failed far fewer operations and used 5 to 8% less processor time. 0.3.0 did much worse than in the earlier comparison, so the two
+comparisons do not show what has changed since `9415cd46`. The run at 5,500 missed only from about 125 s on, long after the repair.
+
 ## Open
 
-- **The outage on nine nodes** misses the p99, and the highest rate that meets it is not measured.
-- **The return.** 1,800 clients complete their TLS handshakes within 1.3 s. On three nodes that saturated the generator's two cores, but the return also misses with 23.
-- 20,000 operations/s and the run of 12 minutes are not measured.
-- The worker's time has no single large part outside the network (30% of the core) and the engine. Replication takes about 5%.
+- **9,200 needs about 15% less processor time on a survivor**, by our estimate. Huge pages within a fixed budget are the most promising part, and profile-guided optimization is not tried.
+- The highest rate that meets the target needs a host without other tenants.
+- 20,000 operations/s, the run of 12 minutes and the rebuild at 9,200 are not measured.

@@ -51,3 +51,11 @@ Release 0.1.0, in runs that alternated with [those of `0e0fa4d`](../docs/design/
 The example that preceded the [Go module](go-and-asyncio-clients.md), with unary calls, ran 16 workers for 10 s through a sidecar with one thread, against `zonemeta dev --nodes 6` of commit `52f3ae1` on six
 reserved cores. After 3 s, one zone got SIGSTOP. In one run per zone, none of 153,670 uploads failed, and the slowest upload with its
 lookup took 481 ms.
+
+## Capacity
+
+| Case | Version | Runs | Operations/s per core | Share of the roofline | Writable | p99 | CPU; packets per operation | Target |
+|---|---|---|---|---|---|---|---|---|
+| `zone-loss.toml` | `2e8bebc` | 3 | 33,000 | 57% | 0.68 s | **57; 56** ms | 21 µs | Met in two |
+| Its first 7 s | 0.1.0 | 3 | 40,000 | 69% | | **56**; 13 ms | | **Missed** in all three |
+| `peak.toml` for 12 s | 0.1.0 | 3 | 9,200 | | | **10.4**; 4.99 ms | 86 µs | Writes miss |
