@@ -34,6 +34,9 @@ The `congestion` example, one run each. Clients that are *cold* start at second 
 simulation scales its machine down to 6,000 packets/s, but not its 1,000 reports per second, which syncs raised to 3,500. That does not explain why the failures took until second 11 to end.
 A run takes 26 minutes and 64 GB, so it was not repeated with a faster controller, or with warm clients.
 
+At `7fde289e`, after the changes for [congested regions](congested-regions.md), no packet queue exceeds 50 ms from second 2, and every shard is writable 0.71 s after the cut. Calls still time out in
+seconds 2 to 4, which is 14% of those before the cut. We infer that they wait for the clients' limit on pending dials.
+
 ## What stays central
 
 - `get_outcome` for a name without a bucket must fence its ID for later buckets, which is a write of the catalog.

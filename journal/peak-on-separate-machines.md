@@ -79,3 +79,21 @@ With the slowest 2 to 5% of the machines left out, `689015e` had 99.85% of creat
 
 Two questions remain that one machine cannot answer. Does the [pause for congested nodes](congested-regions.md) help on real TCP and real slow machines? The loads alternate between the clients with and without it, on the
 same cluster. And what do the two targets give on the released code?
+
+Commit `5320919e`, with 120 load machines of 3 cores. The older clients are those of `cb2f6dbd`, which also lack a change of the request pacing. Each load took 65 s on 5,000 new buckets, and a cut lasted 22 s.
+No history had a violation. Between 23 and 40 of the 120 server machines lost over a core to their host.
+
+| Load | Clients | Cut | Success before the cut | During it | The 10 s after the return | Timed out | Longest outage; without unsent probes |
+|--:|---|---|--:|--:|--:|--:|---|
+| 1 | New | a | 91.1% | 70.7% | 56.4% | 128,000 | 45; 19 s |
+| 2 | Older | a | 83.2% | 51.9% | 50.9% | 1,060,000 | 57; 51 s |
+| 3 | New | b | 89.7% | 67.7% | 58.6% | 172,000 | 42; 23 s |
+| 4 | Older | b, ending 19 s before the load | 89.2% over the whole load | | | 184,000 | 16; 11 s |
+| 5 | New | c, at second 1 | | 63.4% | 55.1% | 270,000 | 38; 22 s |
+
+**The comparison has one usable run of the older clients, not three.** Each preparation took longer than we had allowed, so the later cuts came at the wrong time. One fell into the verification of load 5, which
+then lacked replica digests in 22 processes, and a sixth load was not collected. The cluster cost 350 core-hours. The one run agrees with the simulation in direction, but the gain is far smaller: these machines
+were short of processor time everywhere, and most rejections came from the window. We do not know whether the release passes on machines with spare capacity.
+
+The whole peak, on 75 machines of 6 cores and 75 load machines of 5, had only three slow server machines, and still [missed](../docs/large-clusters.md#the-whole-peak). So slow machines were not the only cause in the run of `9867e8f`,
+as we had inferred. 22% of the failures were unsent calls. The nodes' rejections were not collected, so the rest is unexplained. As before, the later cuts were worse than the first.
