@@ -5,13 +5,15 @@ The last long run was that of `078979a`: one of 100,000 seeds [failed](bugs/stan
 
 ## Runs
 
-All ran at the lowest priority on 26 cores of a busy machine, and got between a fiftieth and most of them.
+All ran at the lowest priority on 26 cores of a busy machine, and got between a fiftieth and all of them. Idle cores ran 2,300 seeds per minute.
 
 | Commit | Seeds | Failed | With `--churn` | Failed |
 |---|---|--:|---|--:|
 | `cb2f6dbd` | From 2,000 to beyond 8,961, stopped without a count | 2 | 36 processor minutes from 400, without a count | 0 |
 | `83bb3cb6` | 100,000 to 102,999 | 2 | 10,000 to 10,199 | 0 |
 | `08e8b2b7` | 23,800 below 26,000 | 11 | 130 | 0 |
+| `fb8d7887` | 26,000 to 58,699 | 6 | 350 on this commit and the next | 0 |
+| `6ae04510` | 35,300 from 58,700 | 1 | | |
 
 ## Failures
 
@@ -19,6 +21,8 @@ All ran at the lowest priority on 26 cores of a busy machine, and got between a 
 |---|---|---|---|
 | 13084 | **Wrong answer** | A put could name [bytes that a relocation had released](stale-edits.md#relocations-behind-a-marker) | Fixed in `a55932e7` |
 | 14983, 15444, 15691, 20170 | **Wrong answer** | A record was [dated early](bugs/paused-leader-dates-record-early.md) after a pause of all voters | Fixed in `fb8d7887` |
+| 37784, 54937, 57591 | **Wrong answer** | `get_bucket` showed [an update that a recovery had lost](bugs/cached-entry-shows-lost-update.md) | Fixed in `6ae04510` |
+| 48884 | Early `committed_at` | A shard's first changes were dated 18 days early, by one wrong clock. They expired at once, and the consumer got `cursor_expired`. By reading, the leader knew only two clocks, and the commit clock then starts at the earlier | Known issue. The later clock could expire the whole log |
 | 8961 | Outage | A [wiped standby did not answer](bugs/wiped-standby-stays-silent.md) | Fixed in `c3ecefea` |
 | 102289 | Outage | A [transfer kept a long timeout](bugs/transfer-keeps-long-timeout.md) | Fixed in `02940162` |
 | 102658 | Outage | Two members [renewed each other's bound](bugs/zone-repeats-stale-bound.md) | Fixed in `08e8b2b7` |
@@ -27,7 +31,9 @@ All ran at the lowest priority on 26 cores of a busy machine, and got between a 
 | 2836 | Check | A delete with an unknown outcome committed between the listing and `get_usage` | It compares again if only such keys have changed |
 | 7694 | Check | The wait for standbys lacked the listed case of a voter that was down during a change of the voters | Added; a waiver must end it |
 | 18860 | Check | A scan of all buckets met two buckets of one name, each with an imported version 99 | Different entries may share a version if the scan overlaps a deletion |
-| 15521 | Check | Two nodes rebooted together, which is a listed wait. The operator reads the status once, after 4 s, and the node named its wait 0.2 s later | Open. A later read would lengthen the limit |
+| 40063 | Check | `VerifyShard` was the first read of a table with injected damage, and reported it | It is repeated, and must then agree |
+| 48597 | Check | A full disk cut a log to 256 KiB, as documented, and a late consumer lacked its oldest changes | Open. To excuse every run with a full disk would weaken the check |
+| 15521, 73240 | Check | Several nodes rebooted together, which is a listed wait. The operator reads the status once, after 4 s, and the node named its wait 0.2 s later | Open. A later read would lengthen the limit |
 | 19936 | Check | A put with an unknown outcome waited 20 s in a paused node, and then committed in a shard that needed no recovery. The history after a recovery omits such writes | Open. To keep them all would also excuse them in recovered shards |
 
 One wrong answer was found on real processes instead: a restart added the host's uptime to the lifecycle clock. No check bounded `modified_at` from above.
