@@ -12,8 +12,8 @@ All ran at the lowest priority on 26 cores of a busy machine, and got between a 
 | `cb2f6dbd` | From 2,000 to beyond 8,961, stopped without a count | 2 | 36 processor minutes from 400, without a count | 0 |
 | `83bb3cb6` | 100,000 to 102,999 | 2 | 10,000 to 10,199 | 0 |
 | `08e8b2b7` | 23,800 below 26,000 | 11 | 130 | 0 |
-| `fb8d7887` | 26,000 to 58,699 | 6 | 350 on this commit and the next | 0 |
-| `6ae04510` | 35,300 from 58,700 | 1 | | |
+| `fb8d7887` | 26,000 to 58,699 | 6 | 1,020 on this commit and the next | 0 |
+| `6ae04510` | 58,700 to 99,999, and 0 to 25,999 | 5 | | |
 
 ## Failures
 
@@ -27,6 +27,7 @@ All ran at the lowest priority on 26 cores of a busy machine, and got between a 
 | 102289 | Outage | A [transfer kept a long timeout](bugs/transfer-keeps-long-timeout.md) | Fixed in `02940162` |
 | 102658 | Outage | Two members [renewed each other's bound](bugs/zone-repeats-stale-bound.md) | Fixed in `08e8b2b7` |
 | 10407 | Outage | A [lossy voter had recorded no start](bugs/unsupported-voter-records-no-start.md) | Known issue |
+| 95728 | Stall | With one zone's data links cut and a restart, a shard was not repaired in time | Not diagnosed |
 | 7672 | Check | The feed's checker gave the first of two deletes of one version to the request that began first | It now chooses by the later changes |
 | 2836 | Check | A delete with an unknown outcome committed between the listing and `get_usage` | It compares again if only such keys have changed |
 | 7694 | Check | The wait for standbys lacked the listed case of a voter that was down during a change of the voters | Added; a waiver must end it |
