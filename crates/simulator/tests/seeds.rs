@@ -74,14 +74,3 @@ fn name_no_node_for_bound_without_source() {
 fn keep_new_leader_beside_learner_and_standby_on_one_node() {
     assert_eq!(run_seed(76234).failure, None);
 }
-
-/// A known issue. In this seed, a voter has not supported a lossy one since its reboot, and its process restarts as the
-/// third zone is lost. A change of the schedule needs another seed.
-#[test]
-fn wait_after_process_restart_beside_lossy_voter() {
-    let failure = run_seed(10407).failure.expect("the issue is fixed, or the schedule has changed");
-    assert!(
-        failure.starts_with("shard 1 may not wait") && failure.contains("awaited_nodes=[NodeId(6)]"),
-        "{failure}"
-    );
-}

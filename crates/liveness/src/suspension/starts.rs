@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{MonotonicTime, NodeId};
 
 use super::{ArbitrationMessage, Body, RETRY_INTERVAL, Suspension, SuspensionKey, Suspensions};
-use crate::{DiskHistory, LivenessView, SUPPORT_DURATION};
+use crate::{DiskHistory, LivenessView};
 
 const MAX_STARTS_PER_PEER: usize = 16;
 /// An audit fails if too few arbiters have reported after this time.
@@ -73,11 +73,9 @@ impl ObservedStarts {
             if self.starts.get(&peer.node_id).and_then(|starts| starts.last()) == Some(&start) {
                 continue;
             }
-            has_changed |= self.append_start(now, peer.node_id, start.nonce);
-            // Such support answers a heartbeat that was sent after the change. A view or a heartbeat can be delayed.
-            let min_expiry =
-                self.changed_at.get(&peer.node_id).copied().unwrap_or_default() + SUPPORT_DURATION;
-            if peer.received_support.is_some_and(|support| support.expires_at > min_expiry) {
+            has_changed |= self.append_start(now.max(peer.echoed_time), peer.node_id, start.nonce);
+            // A view or a heartbeat can be delayed, so only the echo of a later heartbeat orders this incarnation.
+            if peer.echoed_time > self.changed_at.get(&peer.node_id).copied().unwrap_or_default() {
                 let starts = self.starts.entry(peer.node_id).or_default();
                 starts.retain(|known| known.nonce != start.nonce);
                 starts.push(start);
@@ -93,7 +91,9 @@ impl ObservedStarts {
         if is_new {
             starts.push(ObservedStart { nonce, observer_number: 0 });
             starts.drain(..starts.len().saturating_sub(MAX_STARTS_PER_PEER));
-            self.changed_at.insert(peer_id, now);
+            // Another worker may have read its clock later.
+            let changed_at = self.changed_at.entry(peer_id).or_default();
+            *changed_at = now.max(*changed_at);
         }
         is_new
     }
@@ -195,5 +195,62 @@ impl ObservedStarts {
                     && audit.is_inherited
                     && audit.end_number.is_none_or(|end| end > number)
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_protocol::DiskId;
+
+    use super::*;
+    use crate::{Incarnation, PeerView};
+
+    const OBSERVER_ID: NodeId = NodeId(1);
+    const PEER_ID: NodeId = NodeId(2);
+    const ORIGINAL_NONCE: u64 = 10;
+    const COPY_NONCE: u64 = 20;
+
+    fn start_process(nonce: u64) -> ObservedStarts {
+        let (mut starts, mut history) = (ObservedStarts::default(), DiskHistory::default());
+        history.record_start(DiskId(1), nonce, 0);
+        starts.record_local_start(history);
+        starts
+    }
+
+    /// Records a view in which the peer's process with `nonce` has echoed `echoed_time`, and grants no support.
+    fn record_echo(observer: &mut ObservedStarts, now: u64, nonce: u64, echoed_time: u64) {
+        let incarnation = Some(Incarnation { disk_id: DiskId(1), number: 1, nonce });
+        let echoed_time = MonotonicTime(echoed_time);
+        let peers = vec![PeerView { node_id: PEER_ID, incarnation, echoed_time, ..PeerView::default() }];
+        observer.record_view(MonotonicTime(now), &LivenessView { peers, ..LivenessView::default() });
+    }
+
+    fn is_original_vouched_for(observer: &ObservedStarts) -> bool {
+        let original = start_process(ORIGINAL_NONCE);
+        let starts = observer.list_starts(PEER_ID, observer.get_local_number());
+        original.excludes_copies(OBSERVER_ID, &starts, original.get_local_number())
+    }
+
+    #[test]
+    fn vouch_for_process_that_echoes_later_heartbeat_without_support() {
+        let mut observer = start_process(1);
+        record_echo(&mut observer, 100, ORIGINAL_NONCE, 90);
+        record_echo(&mut observer, 150, ORIGINAL_NONCE, 100);
+        assert!(!is_original_vouched_for(&observer));
+        record_echo(&mut observer, 200, ORIGINAL_NONCE, 101);
+        assert!(is_original_vouched_for(&observer));
+    }
+
+    /// The worker that records the copy has read its clock after the original's last echo, or before it.
+    #[test]
+    fn keep_copy_behind_original_despite_delayed_view() {
+        for copy_recorded_at in [400, 210] {
+            let mut observer = start_process(1);
+            record_echo(&mut observer, 100, ORIGINAL_NONCE, 90);
+            record_echo(&mut observer, 200, ORIGINAL_NONCE, 190);
+            record_echo(&mut observer, copy_recorded_at, COPY_NONCE, 390);
+            record_echo(&mut observer, 500, ORIGINAL_NONCE, 290);
+            assert!(!is_original_vouched_for(&observer), "copy_recorded_at={copy_recorded_at}");
+        }
     }
 }
