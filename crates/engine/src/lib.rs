@@ -109,6 +109,11 @@ impl TieredEngine {
         self.store.run_merge(pace)
     }
 
+    /// Changes whenever idle background threads would be woken.
+    pub fn get_event_count(&self) -> u64 {
+        self.store.coordinator.get_event_count()
+    }
+
     /// Makes a flush due if the buffered deletions or repairs are worth one. The flush thread does this when it is idle.
     pub fn request_early_flush(&self) -> StorageResult<()> {
         self.store.request_early_flush()

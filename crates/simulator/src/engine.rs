@@ -17,6 +17,8 @@ use crate::random::Random;
 const BACKGROUND_STEP_COUNTS: [usize; 5] = [0, 1, 2, 3, 100];
 /// The chance per maintenance tick that the scrubber runs, or that the engine considers an early flush.
 const IDLE_WORK_PROBABILITY: f64 = 0.03;
+/// An idle merge thread of the server polls every 500 ms, which is this many ticks.
+const MERGE_POLL_TICK_COUNT: u32 = 10;
 
 #[derive(Clone, Default)]
 pub struct EngineCondition {
@@ -38,6 +40,14 @@ pub struct FaultyReader<R: ?Sized> {
     reader: Arc<R>,
     condition: SharedCondition,
     random: Mutex<Random>,
+    merge_wait: Mutex<MergeWait>,
+}
+
+/// The sleep of an idle merge thread, until the engine's next event or its next poll.
+#[derive(Default)]
+struct MergeWait {
+    event_count: u64,
+    remaining_tick_count: u32,
 }
 
 pub fn open_engine(
@@ -58,7 +68,12 @@ pub fn open_engine(
         }
     }
     drop(state);
-    Ok(FaultyReader { reader, condition, random: Mutex::new(Random::new(seed)) })
+    Ok(FaultyReader {
+        reader,
+        condition,
+        random: Mutex::new(Random::new(seed)),
+        merge_wait: Mutex::default(),
+    })
 }
 
 impl<R: ?Sized> FaultyReader<R> {
@@ -122,6 +137,20 @@ impl RowTransfer for FaultyReader<TieredEngine> {
 }
 
 impl FaultyReader<TieredEngine> {
+    /// Returns whether a merge has run.
+    fn run_merge_unless_idle(&self) -> StorageResult<bool> {
+        let (mut wait, event_count) = (lock_mutex(&self.merge_wait), self.reader.get_event_count());
+        if wait.event_count == event_count && wait.remaining_tick_count > 0 {
+            return Ok(false);
+        }
+        let has_merged = self.reader.run_merge(&mut |_| Ok(()))?;
+        *wait = MergeWait {
+            event_count,
+            remaining_tick_count: if has_merged { 0 } else { MERGE_POLL_TICK_COUNT },
+        };
+        Ok(has_merged)
+    }
+
     fn scrub_latent_damage(&self) -> StorageResult<()> {
         if lock_mutex(&self.condition).latent_damage.is_empty() {
             return Ok(());
@@ -166,6 +195,7 @@ impl Engine for FaultyReader<TieredEngine> {
             reader: self.reader.clone().create_snapshot(),
             condition: self.condition.clone(),
             random,
+            merge_wait: Mutex::default(),
         })
     }
 
@@ -209,9 +239,12 @@ impl Engine for FaultyReader<TieredEngine> {
             self.reader.request_early_flush()?;
             self.scrub_latent_damage()?;
         }
+        let mut wait = lock_mutex(&self.merge_wait);
+        wait.remaining_tick_count = wait.remaining_tick_count.saturating_sub(1);
+        drop(wait);
         let step_count = lock_mutex(&self.random).choose_item(&BACKGROUND_STEP_COUNTS);
         for _ in 0..step_count {
-            if !self.reader.run_flush(&mut |_| Ok(()))? && !self.reader.run_merge(&mut |_| Ok(()))? {
+            if !self.reader.run_flush(&mut |_| Ok(()))? && !self.run_merge_unless_idle()? {
                 break;
             }
         }

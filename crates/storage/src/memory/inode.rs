@@ -20,6 +20,8 @@ pub struct Inode {
     /// Shared with copies of the disk image.
     durable: Arc<Vec<u8>>,
     unsynced: Vec<FileChange>,
+    /// The length after the last of `unsynced`. A boot marker has thousands of them.
+    unsynced_length: usize,
 }
 
 fn write_bytes(contents: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
@@ -62,7 +64,7 @@ impl FileChange {
 
 impl Inode {
     pub fn get_length(&self) -> usize {
-        self.unsynced.iter().fold(self.durable.len(), |length, change| change.get_resulting_length(length))
+        if self.unsynced.is_empty() { self.durable.len() } else { self.unsynced_length }
     }
 
     pub fn read_contents(&self) -> Vec<u8> {
@@ -78,6 +80,7 @@ impl Inode {
     }
 
     pub fn add_change(&mut self, change: FileChange) {
+        self.unsynced_length = change.get_resulting_length(self.get_length());
         self.unsynced.push(change);
     }
 
@@ -100,5 +103,6 @@ impl Inode {
 
     pub fn edit_durable_contents(&mut self, edit: impl FnOnce(&mut Vec<u8>)) {
         edit(Arc::make_mut(&mut self.durable));
+        std::mem::take(&mut self.unsynced).into_iter().for_each(|change| self.add_change(change));
     }
 }
