@@ -26,16 +26,15 @@ All ran at the lowest priority on 26 cores of a busy machine, and got between a 
 | 8961 | Outage | A [wiped standby did not answer](bugs/wiped-standby-stays-silent.md) | Fixed in `c3ecefea` |
 | 102289 | Outage | A [transfer kept a long timeout](bugs/transfer-keeps-long-timeout.md) | Fixed in `02940162` |
 | 102658 | Outage | Two members [renewed each other's bound](bugs/zone-repeats-stale-bound.md) | Fixed in `08e8b2b7` |
-| 10407 | Outage | A [lossy voter had recorded no start](bugs/unsupported-voter-records-no-start.md) | Known issue |
-| 95728 | Stall | With one zone's data links cut and a restart, a shard was not repaired in time | Not diagnosed |
+| 10407 | Outage | A [lossy voter had recorded no start](bugs/unsupported-voter-records-no-start.md) | Fixed |
 | 7672 | Check | The feed's checker gave the first of two deletes of one version to the request that began first | It now chooses by the later changes |
 | 2836 | Check | A delete with an unknown outcome committed between the listing and `get_usage` | It compares again if only such keys have changed |
 | 7694 | Check | The wait for standbys lacked the listed case of a voter that was down during a change of the voters | Added; a waiver must end it |
 | 18860 | Check | A scan of all buckets met two buckets of one name, each with an imported version 99 | Different entries may share a version if the scan overlaps a deletion |
 | 40063 | Check | `VerifyShard` was the first read of a table with injected damage, and reported it | It is repeated, and must then agree |
-| 48597 | Check | A full disk cut a log to 256 KiB, as documented, and a late consumer lacked its oldest changes | Open. To excuse every run with a full disk would weaken the check |
-| 15521, 73240 | Check | Several nodes rebooted together, which is a listed wait. The operator reads the status once, after 4 s, and the node named its wait 0.2 s later | Open. A later read would lengthen the limit |
-| 19936 | Check | A put with an unknown outcome waited 20 s in a paused node, and then committed in a shard that needed no recovery. The history after a recovery omits such writes | Open. To keep them all would also excuse them in recovered shards |
+| 48597 | Check | A full disk cut a log, and a late consumer lacked its oldest changes. The engine estimated the log at 324 KiB, although it held under 200 small changes: an estimate includes the blocks at both ends, and parts of the write buffers | A consumer may expire only if a leader's estimate exceeded 256 KiB while a disk was full, or in the next 3 s |
+| 15521, 73240, 95728 | Check | Several nodes rebooted together, which is a listed wait. The operator read the status after 4 s. But a node starts up to 2 s later, and then counts a peer with cut data links as live for 2.3 s. In 95728 it named that peer 25 ms after the read. The shard served with its standbys, so the failure looked like a stalled repair | The operator reads after 5 s. The limits still count from 4 s |
+| 19936 | Check | A put with an unknown outcome waited 20 s in a paused node, and then committed in a shard that needed no recovery. The history after a recovery omitted such writes | It keeps those that are still in a worker's queue, are unresolved, and belong to a shard that was not recovered |
 
 One wrong answer was found on real processes instead: a restart added the host's uptime to the lifecycle clock. No check bounded `modified_at` from above.
 One does now while the clocks are correct, and it finds that bug in seed 10.

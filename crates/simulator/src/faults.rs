@@ -284,6 +284,7 @@ impl World {
             space.total_bytes - space.available_bytes + self.random.choose_item(&[0, 1 << 16, 1 << 22]),
         );
         self.expect_io_errors(node, end_time);
+        self.record_full_disk(end_time);
         self.schedule_fault_event(end_time, FaultEvent::RestoreCapacity { node });
     }
 

@@ -111,6 +111,7 @@ impl World {
             replicas.values().flatten().filter(|(_, status)| status.is_serving).collect();
         leases.sort_by_key(|(_, status)| std::cmp::Reverse(status.term));
         leases.iter().try_for_each(|(node_id, status)| self.invariants.record_lease(*node_id, status))?;
+        self.measure_change_logs(&leases);
         // The rest checks nothing, and would take a migrating replica for a lost one.
         if self.is_shard_between_workers() {
             return Ok(());

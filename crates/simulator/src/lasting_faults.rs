@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use zonemeta_client::Options;
+use zonemeta_liveness::DATA_TIMEOUT;
 use zonemeta_protocol::{
     ClusterChange, ClusterSettings, Condition, NodeId, Operation, ReplicaStatus, ShardRequest,
 };
@@ -28,6 +29,12 @@ const REPAIR_TIMEOUT: Nanos = 60 * SECOND;
 /// A node that hangs sends healthy heartbeats for up to 4 s, and its outage starts with the last one. Until
 /// [`RESTART_DELAY`] later, a restart may wait for it, and the controller may still move a replica to it.
 const MIN_FAILURE_INTERVAL: Nanos = 4 * SECOND + RESTART_DELAY;
+const MAX_REBOOT_TIME: Nanos = 2 * SECOND;
+/// After several reboots, the limits for service and repair count from this time on.
+const REBOOT_GRACE_PERIOD: Nanos = 4 * SECOND;
+/// From the reboots until the operator reads the status. A started node counts a peer whose data links are cut as live
+/// for [`DATA_TIMEOUT`], and names no live node.
+const STATUS_READ_DELAY: Nanos = MAX_REBOOT_TIME + DATA_TIMEOUT.as_nanos() as Nanos + SECOND;
 /// Exceeds the duration of the phase.
 const MAX_LOAD_DURATION: Nanos = 1_000 * SECOND;
 /// Lowers the load, which bounds the cost of a long phase.
@@ -177,39 +184,41 @@ impl World {
             let is_zone_failing = !faults.has_lost_zone() && self.random.draw_bool(0.6);
             let nodes = if is_zone_failing { faults.list_zone_nodes(get_zone(node)) } else { vec![node] };
             self.fail_nodes(&nodes, faults);
-            self.wait_for_repair(faults)?;
+            self.wait_for_repair(faults, self.get_time())?;
             if self.random.draw_bool(0.3) {
-                self.restart_healthy_nodes(faults)?;
-                self.wait_for_repair(faults)?;
+                let start_time = self.restart_healthy_nodes(faults)?;
+                self.wait_for_repair(faults, start_time)?;
             }
         }
         Ok(())
     }
 
     /// After the upgrade, only nodes that lose power together get a waiver, and only of the failed nodes that a status names.
-    fn restart_healthy_nodes(&mut self, faults: &LastingFaults) -> CheckResult {
+    /// Returns the time from which the limits for service and repair count.
+    fn restart_healthy_nodes(&mut self, faults: &LastingFaults) -> Result<Nanos, String> {
         tracing::info!("FAULT lasting_fault_with_restart");
         self.faults.add_count("lasting_fault_with_restart", 1);
         let (mut reboot_count, max_count_without_waiver) = (0, usize::from(self.is_upgraded()));
+        let reboot_time = self.get_time();
         for &node in &faults.healthy_nodes {
             if self.random.draw_bool(0.5) {
-                let restart_time = self.get_time() + self.random.draw_log_uniform(MILLISECOND..=2 * SECOND);
+                let restart_time = reboot_time + self.random.draw_log_uniform(MILLISECOND..=MAX_REBOOT_TIME);
                 self.kill_process(node, StopKind::PowerLoss, restart_time);
                 reboot_count += 1;
             }
         }
-        if reboot_count > max_count_without_waiver {
-            self.run_until(self.get_time() + 4 * SECOND, |_| false)?;
-            let replicas =
-                self.list_replicas().into_values().flatten().filter(|(id, _)| faults.is_healthy(*id));
-            let awaited_ids =
-                std::collections::BTreeSet::from_iter(replicas.flat_map(|(_, status)| status.awaited_nodes));
-            for node_id in awaited_ids.into_iter().filter(|&id| !faults.is_healthy(id)) {
-                self.activity.add_count("waivers_after_lasting_fault", 1);
-                self.waive_node(get_node_index(node_id));
-            }
+        if reboot_count <= max_count_without_waiver {
+            return Ok(reboot_time);
         }
-        Ok(())
+        self.run_until(reboot_time + STATUS_READ_DELAY, |_| false)?;
+        let replicas = self.list_replicas().into_values().flatten().filter(|(id, _)| faults.is_healthy(*id));
+        let awaited_ids =
+            std::collections::BTreeSet::from_iter(replicas.flat_map(|(_, status)| status.awaited_nodes));
+        for node_id in awaited_ids.into_iter().filter(|&id| !faults.is_healthy(id)) {
+            self.activity.add_count("waivers_after_lasting_fault", 1);
+            self.waive_node(get_node_index(node_id));
+        }
+        Ok(reboot_time + REBOOT_GRACE_PERIOD)
     }
 
     fn fail_nodes(&mut self, nodes: &[usize], faults: &mut LastingFaults) {
@@ -311,9 +320,9 @@ impl World {
     }
 
     /// Every shard must accept writes meanwhile.
-    fn wait_for_repair(&mut self, faults: &LastingFaults) -> CheckResult {
-        let (start_time, mut repaired_count) = (self.get_time(), 0);
-        self.write_to_every_shard()?;
+    fn wait_for_repair(&mut self, faults: &LastingFaults, start_time: Nanos) -> CheckResult {
+        let mut repaired_count = 0;
+        self.write_to_every_shard_before(start_time + WRITE_TIMEOUT)?;
         while repaired_count < 3 || self.get_time() < start_time + MIN_FAILURE_INTERVAL {
             self.run_until(self.get_time() + SAMPLE_INTERVAL, |_| false)?;
             // Constant writes would hide what an idle shard fails to do.
@@ -330,9 +339,12 @@ impl World {
         self.write_to_every_shard()
     }
 
-    /// A verification commits an entry in any shard, and the puts also pass the admission of writes.
     pub fn write_to_every_shard(&mut self) -> CheckResult {
-        let deadline = self.get_time() + WRITE_TIMEOUT;
+        self.write_to_every_shard_before(self.get_time() + WRITE_TIMEOUT)
+    }
+
+    /// A verification commits an entry in any shard, and the puts also pass the admission of writes.
+    fn write_to_every_shard_before(&mut self, deadline: Nanos) -> CheckResult {
         loop {
             let request = Box::new(ShardRequest::StartVerification);
             let mut probes: Vec<_> = (self.invariants.list_shard_ids())

@@ -1,12 +1,12 @@
 //! Adapts a history with a recovery to the checker, which accepts no lost write.
 //!
 //! The history up to the first reads after the recovery is checked with the writes of the lag forgiven. The later one is
-//! checked strictly, from the state that those reads returned.
+//! checked strictly, from the state that those reads returned, and with the writes that still wait in a paused node.
 
 use std::collections::BTreeMap;
 
 use zonemeta_checker::{Call, Event, Failure, ObjectCall, WritePayload};
-use zonemeta_protocol::{Condition, ErrorCode, MonotonicTime};
+use zonemeta_protocol::{Condition, ErrorCode, MonotonicTime, Uuid};
 
 use crate::workload::TRANSIENT_BUCKET;
 use crate::world::CheckResult;
@@ -49,6 +49,34 @@ pub fn build_initial_events(reads: &[Event]) -> Vec<Event> {
     // The controller resumes a deletion that the loss has interrupted.
     events.push(build_event(2, TRANSIENT_BUCKET, Call::DeleteBucket(Err(UNKNOWN))));
     events
+}
+
+/// Returns the attempts of the write `uuid`, unless `events` show its outcome or its content.
+pub fn list_unresolved_attempts(events: &[Event], uuid: Uuid) -> Vec<Event> {
+    let calls = || {
+        events.iter().filter_map(|event| match event.call {
+            Call::Object { call, .. } => Some((event, call)),
+            _ => None,
+        })
+    };
+    let (mut attempts, mut content) = (Vec::new(), None);
+    for (event, call) in calls() {
+        match call {
+            ObjectCall::Write { uuid: Some(id), request, result } if id == uuid => match result {
+                Ok(_) => return Vec::new(),
+                Err(failure) if failure.is_outcome_unknown() => {
+                    content = request.content;
+                    attempts.push(event.clone());
+                }
+                Err(_) => {}
+            },
+            ObjectCall::GetOutcome { uuid: id, result: Ok(_) } if id == uuid => return Vec::new(),
+            _ => {}
+        }
+    }
+    let is_read =
+        |call| matches!(call, ObjectCall::Get { result: Ok(record) } if Some(record.content) == content);
+    if calls().any(|(_, call)| is_read(call)) { Vec::new() } else { attempts }
 }
 
 /// Each write that began after `earlier_events` must have a version above all that they show for its key.

@@ -5,9 +5,10 @@ mod history;
 mod procedure;
 mod versioning;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use zonemeta_protocol::Operation;
+use zonemeta_node::Input;
+use zonemeta_protocol::{Operation, Request, RequestBody, ShardRequest, Uuid};
 
 use crate::disk::VirtualDisk;
 use crate::process::StopKind;
@@ -45,7 +46,12 @@ impl World {
         self.read_recovered_state()?;
         self.check_history().map_err(|error| format!("the recovery lost more than the lag: {error}"))?;
 
-        let initial_events = history::build_initial_events(&self.workload.history[forgiven_event_count..]);
+        let reads = &self.workload.history[forgiven_event_count..];
+        let (mut initial_events, known_events) =
+            (history::build_initial_events(reads), [&earlier_events, reads].concat());
+        for uuid in self.list_queued_writes() {
+            initial_events.extend(history::list_unresolved_attempts(&known_events, uuid));
+        }
         self.workload.restart_history(initial_events);
         for (&node, end_time) in absences.iter_mut().filter(|(_, end_time)| **end_time == Nanos::MAX) {
             *end_time = self.get_time() + self.random.draw_uniform(0..=3 * SECOND);
@@ -62,6 +68,24 @@ impl World {
         change_read.map_or(Ok(()), |read| self.check_cursor_after_recovery(read))?;
         self.check_versioning(was_updated)?;
         self.check_usage_and_quota()
+    }
+
+    /// Returns the writes that a worker has not read yet, except those of a recovered shard.
+    fn list_queued_writes(&self) -> BTreeSet<Uuid> {
+        let map = self.invariants.map.as_ref().expect("the cluster has bootstrapped");
+        let members = self.machines.iter().filter_map(|machine| machine.get_member());
+        let inputs = members.flat_map(|member| &member.workers).flat_map(|thread| &thread.inputs);
+        let writes = inputs.filter_map(|input| match input {
+            Input::Request {
+                request: Request { body: RequestBody::Shard(_, ShardRequest::Write(write)), .. },
+                ..
+            } => Some(write),
+            _ => None,
+        });
+        writes
+            .filter(|write| map.shards[map.find_shard_index(&write.position)].get_era() == 0)
+            .map(|write| write.uuid)
+            .collect()
     }
 
     fn run_workload(&mut self, duration: Nanos) -> CheckResult {

@@ -2,9 +2,10 @@
 
 use zonemeta_checker::{check_change_pages, group_changes};
 use zonemeta_protocol::{
-    BucketLayout, Change, ChangePage, Error, ErrorCode, Operation, Output, Partition, PartitionBucket,
-    Position, PositionRange, ReadChanges, SLOT_COUNT, Timestamp,
+    BucketLayout, Change, ChangePage, Error, ErrorCode, NodeId, Operation, Output, Partition,
+    PartitionBucket, Position, PositionRange, ReadChanges, ReplicaStatus, SLOT_COUNT, Timestamp,
 };
+use zonemeta_replication::row_keys::{CHANGE_LOG_SUFFIX, encode_shard_key};
 
 use super::RECREATED_BUCKET;
 use crate::clients::Caller;
@@ -13,19 +14,27 @@ use crate::random::Random;
 use crate::scenario::Scenario;
 use crate::time::{Nanos, SECOND};
 use crate::workload::Submission;
-use crate::world::{CheckResult, World};
+use crate::world::{CheckResult, World, get_node_index};
 
 const MAX_CONSUMER_COUNT: usize = 5;
 /// No change expires within a run.
 pub(super) const LONG_RETENTION_S: u64 = 3600;
 /// Longer than the timeout of any read.
 const DRAIN_TIMEOUT: Nanos = 10 * SECOND;
+/// What a shard keeps of its log while a voter's disk is full, by the engine's estimate.
+const MIN_LOG_BYTES: u64 = 256 << 10;
+/// A leader can count a disk as full for this long after it has space again.
+const FULLNESS_DELAY: Nanos = 3 * SECOND;
 
 #[derive(Default)]
 pub(super) struct FeedWorkload {
     /// Of every bucket of the model. 0 for a run without consumers.
     pub retention_s: u64,
     consumers: Vec<Consumer>,
+    /// Until this time, a leader may count a disk as full.
+    full_until: Nanos,
+    /// Whether a log has exceeded [`MIN_LOG_BYTES`] before `full_until`.
+    may_be_cut: bool,
 }
 
 #[derive(Default)]
@@ -56,7 +65,7 @@ impl Consumer {
 impl FeedWorkload {
     pub fn generate(scenario: &Scenario, random: &mut Random) -> FeedWorkload {
         let retention_s = random.choose_item(&[0, 2, LONG_RETENTION_S, LONG_RETENTION_S, LONG_RETENTION_S]);
-        FeedWorkload { retention_s: scenario.upgrade_time.map_or(retention_s, |_| 0), consumers: Vec::new() }
+        FeedWorkload { retention_s: scenario.upgrade_time.map_or(retention_s, |_| 0), ..Default::default() }
     }
 }
 
@@ -171,8 +180,28 @@ impl World {
         consumers
     }
 
+    pub fn record_full_disk(&mut self, end_time: Nanos) {
+        self.model.feed.full_until = self.model.feed.full_until.max(end_time + FULLNESS_DELAY);
+    }
+
+    /// Call at each check of the invariants.
+    pub fn measure_change_logs(&mut self, leaders: &[&(NodeId, ReplicaStatus)]) {
+        let feed = &self.model.feed;
+        if feed.retention_s < LONG_RETENTION_S || feed.may_be_cut || self.get_time() >= feed.full_until {
+            return;
+        }
+        let is_oversized = |(node_id, status): &&(NodeId, ReplicaStatus)| {
+            let [start, end] = [CHANGE_LOG_SUFFIX, CHANGE_LOG_SUFFIX + 1]
+                .map(|suffix| encode_shard_key(status.shard_id, &[suffix]));
+            let member = self.machines[get_node_index(*node_id)].get_member();
+            member.is_some_and(|member| member.engine.estimate_size_bytes(&start, &end) > MIN_LOG_BYTES)
+        };
+        self.model.feed.may_be_cut = leaders.iter().any(is_oversized);
+        self.activity.add_count("feeds_oversized_on_full_disk", self.model.feed.may_be_cut.into());
+    }
+
     fn may_lose_changes(&self) -> bool {
-        self.model.feed.retention_s < LONG_RETENTION_S
+        self.model.feed.retention_s < LONG_RETENTION_S || self.model.feed.may_be_cut
     }
 
     /// Reads until an empty page has resolved every change, and requires that this page is recent.
