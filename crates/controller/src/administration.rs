@@ -4,13 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use zonemeta_placement::{
-    NodeHealth, NodeState, PlannerInput, find_blockers, plan_changes, plan_deferred_moves,
-};
+use zonemeta_placement::{NodeState, PlannerInput, find_blockers, plan_changes, plan_deferred_moves};
 use zonemeta_protocol::limits::validate_range;
 use zonemeta_protocol::{
-    ClusterChange, ClusterSettings, Error, ErrorCode, MapDelta, MonotonicTime, NodeId, NodeInfo, NodeMode,
-    NodePlacement, PlacementStatus, ShardId, Traffic, get_max_node_count,
+    ClusterChange, ClusterSettings, Error, ErrorCode, MapDelta, MonotonicTime, NodeHealth, NodeId, NodeInfo,
+    NodeMode, NodePlacement, PlacementStatus, ShardId, Traffic, get_max_node_count,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 
@@ -110,7 +108,7 @@ impl ControlMachine {
             let problem = match self.measurements.find_max_version(now, *id) {
                 Some(max_version) if max_version >= version => continue,
                 Some(max_version) => format!("supports only version {max_version}"),
-                None if self.measurements.is_down(now, *id) => {
+                None if self.measurements.get_health(now, *id).is_down() => {
                     "is down, or does not reach the controller".to_owned()
                 }
                 None => {
@@ -269,8 +267,8 @@ fn describe_node(info: &NodeInfo, state: NodeState) -> NodePlacement {
         zone: info.zone.clone(),
         address: info.address.clone(),
         mode: state.mode,
-        is_live: matches!(state.health, NodeHealth::Live | NodeHealth::Recovered(_)),
-        down_for_s: if let NodeHealth::Down(duration) = state.health { duration.as_secs() } else { 0 },
+        is_live: state.health.is_live(),
+        down_for_s: state.health.find_downtime().unwrap_or_default().as_secs(),
         ..NodePlacement::default()
     }
 }

@@ -40,8 +40,9 @@ impl ControlMachine {
 
     /// Returns what delays the removal of the nodes without replicas. An arbiter that is down could revoke nothing.
     pub(crate) fn list_arbiter_needs(&self, now: MonotonicTime) -> Vec<ArbiterNeed> {
-        let is_awaited =
-            |id| self.planning.empty_since.contains_key(&id) && !self.measurements.is_down(now, id);
+        let is_awaited = |id| {
+            self.planning.empty_since.contains_key(&id) && !self.measurements.get_health(now, id).is_down()
+        };
         let reports = self.arbiter_reports.0.iter();
         reports
             .filter(|(_, (reported_at, _))| now - *reported_at < REPORT_LIFETIME)

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zonemeta_placement::{DiskSpace, NodeHealth, NodeState};
+use zonemeta_placement::{DiskSpace, NodeState};
 use zonemeta_protocol::{
-    LoadReport, MonotonicTime, NodeId, NodeMode, NodeReport, Position, RetentionPeriods, ShardDescriptor,
-    ShardId, ShardLoad, Traffic,
+    LoadReport, MonotonicTime, NodeHealth, NodeId, NodeMode, NodeReport, Position, RetentionPeriods,
+    ShardDescriptor, ShardId, ShardLoad, Traffic,
 };
 
 /// A node or a shard without a report for this long counts as down. Reports are due every second.
@@ -110,7 +110,7 @@ impl Measurements {
         let is_late = now - *self.first_report_at.get_or_insert(now) >= WARM_UP_TIME
             && !self.nodes.contains_key(&report.node_id)
             && self.expected_since.get(&report.node_id) == self.expected_since.values().min();
-        let was_down = self.is_down(now, report.node_id) || (is_late && delay.is_zero());
+        let was_down = self.get_health(now, report.node_id).is_down() || (is_late && delay.is_zero());
         let node = self.nodes.entry(report.node_id).or_default();
         node.reported_at = now + delay;
         self.delayed_until = self.delayed_until.max(now + delay);
@@ -211,7 +211,7 @@ impl Measurements {
 
     /// Returns `None` for a node without a recent report, which may restart with any build.
     pub fn find_max_version(&self, now: MonotonicTime, node_id: NodeId) -> Option<u32> {
-        let node = self.nodes.get(&node_id).filter(|node| now - node.reported_at < REPORT_TIMEOUT)?;
+        let node = self.nodes.get(&node_id).filter(|_| self.get_health(now, node_id).is_live())?;
         Some(node.report.max_version).filter(|&version| version > 0)
     }
 
@@ -237,11 +237,8 @@ impl Measurements {
         self.expected_since.values().min().is_none_or(|&since| now - since < REPORT_TIMEOUT)
     }
 
-    pub fn is_down(&self, now: MonotonicTime, node_id: NodeId) -> bool {
-        matches!(self.get_health(now, node_id), NodeHealth::Down(_))
-    }
-
-    fn get_health(&self, now: MonotonicTime, node_id: NodeId) -> NodeHealth {
+    /// The controller exchanges heartbeats with few nodes, so it judges all of them by their reports.
+    pub fn get_health(&self, now: MonotonicTime, node_id: NodeId) -> NodeHealth {
         let node = self.nodes.get(&node_id);
         let heard_at = node.map(|node| node.reported_at).or(self.expected_since.get(&node_id).copied());
         match (now - heard_at.unwrap_or(now), node) {
@@ -272,7 +269,7 @@ impl Measurements {
 
     /// Iterates over the live nodes.
     pub fn iter_traffic(&self, now: MonotonicTime) -> impl Iterator<Item = (NodeId, Traffic)> {
-        let live = self.nodes.iter().filter(move |(_, node)| now - node.reported_at < REPORT_TIMEOUT);
+        let live = self.nodes.iter().filter(move |&(&id, _)| self.get_health(now, id).is_live());
         live.map(|(&id, node)| (id, node.traffic))
     }
 

@@ -172,7 +172,7 @@ impl ControlMachine {
         let (map, address) = (self.topology.get_map(), report.address.as_ref()?);
         let registered = map.find_node(report.node_id).filter(|node| node.address != *address)?;
         let info = NodeInfo { address: address.clone(), ..registered.clone() };
-        let is_accepted = (!report.is_unreachable || self.measurements.is_down(now, info.id))
+        let is_accepted = (!report.is_unreachable || self.measurements.get_health(now, info.id).is_down())
             && info.validate().is_ok()
             && map.nodes.iter().all(|node| node.address != *address || !report.is_unreachable);
         is_accepted.then(|| MapChange::Node { mode: self.topology.get_mode(info.id), info })

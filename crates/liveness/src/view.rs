@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zonemeta_protocol::{MonotonicTime, NodeId};
+use zonemeta_protocol::{MonotonicTime, NodeHealth, NodeId};
 
 use crate::network_health::LOSSY_GAP_COUNT;
 use crate::{DiskCondition, Incarnation, ProcessorCondition, SUPPORT_DURATION, WitnessList};
@@ -31,6 +31,7 @@ pub struct PeerView {
     /// are dropped.
     pub incarnation: Option<Incarnation>,
     /// Whether heartbeats and frames pass in both directions, and the peer's workers and log make progress.
+    /// This is the part of [`PeerView::get_health`] that needs no clock.
     pub is_live: bool,
     /// Until this time, only the wait that follows a start of either node keeps the peer from being live.
     pub starting_until: MonotonicTime,
@@ -90,9 +91,15 @@ impl PeerView {
         self.probe_gap_count >= LOSSY_GAP_COUNT / 2
     }
 
-    /// Whether the peer cannot take part in commits with this node, although its frames may arrive.
-    pub fn is_down(&self, now: MonotonicTime) -> bool {
-        !self.is_live && now >= self.starting_until
+    /// A peer that is down cannot take part in commits with this node, although its frames may arrive.
+    pub fn get_health(&self, now: MonotonicTime) -> NodeHealth {
+        if self.is_live {
+            self.returned_at.map_or(NodeHealth::Live, |time| NodeHealth::Recovered(now - time))
+        } else if now < self.starting_until {
+            NodeHealth::Unknown
+        } else {
+            NodeHealth::Down(now - self.heard_at.max(self.added_at))
+        }
     }
 }
 
@@ -159,9 +166,9 @@ impl LivenessView {
             && self.peers.iter().map(summarize_peer).eq(other.peers.iter().map(summarize_peer))
     }
 
-    /// Returns false for a node that is no peer.
-    pub fn is_peer_down(&self, now: MonotonicTime, node_id: NodeId) -> bool {
-        self.find_peer(node_id).is_some_and(|peer| peer.is_down(now))
+    /// The health of a node that is no peer is unknown.
+    pub fn get_peer_health(&self, now: MonotonicTime, node_id: NodeId) -> NodeHealth {
+        self.find_peer(node_id).map_or(NodeHealth::Unknown, |peer| peer.get_health(now))
     }
 
     pub fn find_peer(&self, node_id: NodeId) -> Option<&PeerView> {

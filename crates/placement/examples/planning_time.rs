@@ -7,8 +7,8 @@ mod model;
 use std::time::{Duration, Instant};
 
 use model::Model;
-use zonemeta_placement::{NodeHealth, plan_changes};
-use zonemeta_protocol::{NodeMode, ShardId};
+use zonemeta_placement::plan_changes;
+use zonemeta_protocol::{NodeHealth, NodeMode, ShardId};
 
 const RUN_COUNT: usize = 5;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use zonemeta_protocol::{ClusterMap, NodeId, NodeMode, ShardId, ShardLoad};
+use zonemeta_protocol::{ClusterMap, NodeHealth, NodeId, NodeMode, ShardId, ShardLoad};
 
 #[derive(Clone, Debug)]
 pub struct PlannerInput {
@@ -25,6 +25,7 @@ pub struct PlannerInput {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct NodeState {
     pub mode: NodeMode,
+    /// A node of unknown health, as after a controller failover, neither gains nor loses replicas.
     pub health: NodeHealth,
     /// 0 if unknown.
     pub core_count: u16,
@@ -42,19 +43,6 @@ impl NodeState {
     pub fn compute_spare_bytes(&self) -> u64 {
         self.disk.map_or(u64::MAX, |disk| disk.compute_spare_bytes().saturating_sub(self.recent_copy_bytes))
     }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum NodeHealth {
-    /// Not heard from yet, as after a controller failover. Such a node neither gains nor loses replicas.
-    #[default]
-    Unknown,
-    /// Live, and never seen down.
-    Live,
-    /// Live for this long, after having been down.
-    Recovered(Duration),
-    /// Down for this long.
-    Down(Duration),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

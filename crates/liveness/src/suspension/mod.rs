@@ -339,7 +339,9 @@ impl Suspensions {
         let registry = Registry { map, leaving_ids: &leaving_ids };
         for link in &mut self.links {
             let peer_id = link.suspension.key.peer_id;
-            link.discard_candidates(|id| view.is_peer_down(now, id) || self.waived_nodes.contains(&id));
+            link.discard_candidates(|id| {
+                view.get_peer_health(now, id).is_down() || self.waived_nodes.contains(&id)
+            });
             // An unneeded peer may send no frame that would end the suspension. A start forgets the peer's need, so
             // `is_unneeded` does not apply to `restored_peers`.
             let is_retained =

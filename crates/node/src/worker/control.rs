@@ -98,7 +98,7 @@ impl Worker {
 
     pub(super) fn build_load_report(&mut self, is_measuring: bool) -> LoadReport {
         let traffic = is_measuring.then(|| self.measure_traffic());
-        let is_unreachable = self.is_down();
+        let is_unreachable = self.is_unreachable();
         let leaders = self.shards.values_mut().filter(|shard| {
             shard.is_serving(&self.context) || is_recovery_unmapped(shard, &self.context.map)
         });

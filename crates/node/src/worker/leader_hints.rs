@@ -46,7 +46,7 @@ impl Worker {
         let (view, local_id) = (&self.context.view, self.context.node_id);
         // A node that hears no other zone is starting, or may be the one that is cut off.
         let peers = if self.is_isolated() { [].iter() } else { view.peers.iter() };
-        let local_verdict = self.is_down().then_some((local_id, false));
+        let local_verdict = self.is_unreachable().then_some((local_id, false));
         PeerObservations {
             liveness: peers.map(|peer| (peer.node_id, peer.is_live)).chain(local_verdict).collect(),
             followed_leaders: self

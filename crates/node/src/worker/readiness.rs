@@ -85,9 +85,10 @@ impl Worker {
         self.are_peers_lost(|peer| !peer.is_live)
     }
 
-    /// Whether the node cannot take part in any commit.
-    pub(super) fn is_down(&self) -> bool {
-        self.context.view.is_stalled || self.are_peers_lost(|peer| peer.is_down(self.context.now.monotonic))
+    /// Whether the node cannot take part in any commit: it is hung, or every peer that it needs is down.
+    pub(super) fn is_unreachable(&self) -> bool {
+        self.context.view.is_stalled
+            || self.are_peers_lost(|peer| peer.get_health(self.context.now.monotonic).is_down())
     }
 
     /// A node that cannot exchange heartbeats never gets the replica that would give it peers. With these, it counts as

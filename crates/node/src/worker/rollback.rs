@@ -60,7 +60,9 @@ impl Worker {
     pub(super) fn tick_rollback_checks(&mut self) {
         let now = self.context.now.monotonic;
         let mut suspensions = self.node.lock_suspensions();
-        for (id, sender) in self.senders.iter().filter(|(id, _)| !self.context.view.is_peer_down(now, *id)) {
+        for (id, sender) in
+            self.senders.iter().filter(|(id, _)| !self.context.view.get_peer_health(now, *id).is_down())
+        {
             self.node.record_contact(&mut suspensions, now, *id, sender.incarnation.nonce);
         }
         let log = &mut self.suspension_log;

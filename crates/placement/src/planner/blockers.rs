@@ -1,9 +1,8 @@
 //! Explains why a drain or a decommission cannot finish.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use zonemeta_protocol::{Blocker, BlockerCause, NodeId, NodeMode};
+use zonemeta_protocol::{Blocker, BlockerCause, NodeHealth, NodeId, NodeMode};
 
 use super::cluster::{Cluster, Node, Shard};
 use super::repair::iter_zone_targets;
@@ -74,14 +73,10 @@ fn is_remaining(node: &Node) -> bool {
     node.is_live() && !node.is_drained()
 }
 
-/// False for a node of unknown health, like `Node::is_live`.
-fn is_down(node: &Node) -> bool {
-    node.is_down_for(Duration::ZERO)
-}
-
 /// Whether the shard lacks a quorum even if each voter of unknown health is live.
 fn is_quorum_lost(cluster: &Cluster, shard: &Shard) -> bool {
-    let possible_count = shard.voters.iter().filter(|&&voter| !is_down(&cluster.nodes[voter])).count();
+    let possible_count =
+        shard.voters.iter().filter(|&&voter| !cluster.nodes[voter].state.health.is_down()).count();
     !shard.has_quorum() && possible_count < if shard.has_standbys() { 1 } else { 2 }
 }
 
@@ -97,7 +92,7 @@ fn find_drain_blocker(
         shard.voters.into_iter().filter(|&voter| voter != node).map(|voter| &cluster.nodes[voter]);
     if is_quorum_lost(cluster, shard) {
         Some(BlockerCause::NoQuorum)
-    } else if others.clone().all(|other| is_down(other) || other.is_drained()) {
+    } else if others.clone().all(|other| other.state.health.is_down() || other.is_drained()) {
         Some(BlockerCause::NoOtherLeader)
     } else if !shard.has_quorum() || !others.clone().any(is_remaining) {
         Some(BlockerCause::NeededForQuorum)
@@ -105,7 +100,7 @@ fn find_drain_blocker(
         == 2
     {
         // Standbys supply votes but no rows, so `node` may have the only intact live copy.
-        (is_damaged && !is_down(&cluster.nodes[node])).then_some(BlockerCause::NeededForQuorum)
+        (is_damaged && !cluster.nodes[node].state.health.is_down()).then_some(BlockerCause::NeededForQuorum)
     } else {
         // The leader does not report which voter is behind. If `node` is down, stopping it changes nothing.
         let may_be_behind =
@@ -129,11 +124,11 @@ fn find_move_blocker(
         return None;
     } else if active_nodes.peek().is_none() {
         return Some(BlockerCause::LastNodeOfZone);
-    } else if active_nodes.clone().all(is_down) {
+    } else if active_nodes.clone().all(|member| member.state.health.is_down()) {
         return Some(BlockerCause::NoLiveTarget);
     }
     let Some(target) = iter_zone_targets(cluster, replicas, shard, node).next() else {
-        if active_nodes.any(|member| !member.is_live() && !is_down(member)) {
+        if active_nodes.any(|member| member.state.health == NodeHealth::Unknown) {
             return None;
         }
         let extra_copy_zone =

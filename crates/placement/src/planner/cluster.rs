@@ -8,7 +8,7 @@ use zonemeta_protocol::{ClusterMap, NodeId, NodeMode, ShardDescriptor, ShardId, 
 use super::divide_or_zero;
 use crate::speed::{compute_core_weight, find_reference_speed};
 use crate::work::{compute_leader_work, compute_replica_work};
-use crate::{NodeHealth, NodeState, PlannerInput, PlannerSettings, Voters, ZONE_COUNT, zones};
+use crate::{NodeState, PlannerInput, PlannerSettings, Voters, ZONE_COUNT, zones};
 
 /// After a zone returns, rates include the clients' backlog and disks are busy with catch-up.
 pub const ZONE_SETTLING_DELAY: Duration = Duration::from_secs(30);
@@ -43,18 +43,7 @@ pub struct Node {
 
 impl Node {
     pub fn is_live(&self) -> bool {
-        matches!(self.state.health, NodeHealth::Live | NodeHealth::Recovered(_))
-    }
-
-    pub fn is_live_for(&self, delay: Duration) -> bool {
-        match self.state.health {
-            NodeHealth::Recovered(duration) => duration >= delay,
-            health => health == NodeHealth::Live,
-        }
-    }
-
-    pub fn is_down_for(&self, delay: Duration) -> bool {
-        matches!(self.state.health, NodeHealth::Down(duration) if duration >= delay)
+        self.state.health.is_live()
     }
 
     pub fn is_drained(&self) -> bool {
@@ -171,7 +160,7 @@ impl<'a> Cluster<'a> {
         self.lost_zone = self.zones.iter().position(|zone| {
             let mut holders =
                 zone.iter().map(|&node| &self.nodes[node]).filter(|node| !node.shards.is_empty());
-            holders.all(|node| node.is_down_for(FAILOVER_SETTLING_DELAY))
+            holders.all(|node| node.state.health.is_down_for(FAILOVER_SETTLING_DELAY))
         });
         for node in &mut self.nodes {
             node.is_lost_with_zone = Some(node.zone) == self.lost_zone && !node.shards.is_empty();
@@ -269,8 +258,9 @@ impl<'a> Cluster<'a> {
 
     /// Whether the measurements describe a lasting state.
     pub fn can_rebalance(&self) -> bool {
-        let is_zone_down =
-            |zone: &Vec<usize>| self.is_majority(zone, |node| !node.is_live_for(ZONE_SETTLING_DELAY));
+        let is_zone_down = |zone: &Vec<usize>| {
+            self.is_majority(zone, |node| !node.state.health.is_live_for(ZONE_SETTLING_DELAY))
+        };
         let mut surviving_zones = self.zones.clone();
         if let Some(zone) = self.lost_zone {
             surviving_zones.remove(zone);
@@ -315,7 +305,7 @@ fn build_nodes(input: &PlannerInput, zones: &[Vec<usize>]) -> Vec<Node> {
             shards: Vec::new(),
         };
         node.is_leaving = match state.mode {
-            NodeMode::Active => node.is_down_for(input.settings.node_repair_delay),
+            NodeMode::Active => node.state.health.is_down_for(input.settings.node_repair_delay),
             NodeMode::Drained => false,
             NodeMode::Decommissioning => true,
         };

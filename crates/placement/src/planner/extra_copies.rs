@@ -24,7 +24,7 @@ pub fn drop_extra_copies(cluster: &Cluster, plan: &mut Plan) {
         let is_lost = cluster.find_node(node_id).map(|node| &cluster.nodes[node]).is_none_or(|node| {
             // A descriptor has one extra copy, so one on a live node cannot be replaced before it is dropped.
             let is_lost = if load.is_extra_copy_complete {
-                node.is_leaving && node.is_down_for(TARGET_DOWN_DELAY)
+                node.is_leaving && node.state.health.is_down_for(TARGET_DOWN_DELAY)
             } else {
                 is_target_lost(node)
             };

@@ -15,11 +15,11 @@ mod repair;
 mod replicas;
 mod splits;
 
-use zonemeta_protocol::{ChangeReason, PlannedChange};
+use zonemeta_protocol::{ChangeReason, NodeHealth, PlannedChange};
 
 pub use blockers::find_blockers;
 
-use crate::{NodeHealth, PlannerInput};
+use crate::PlannerInput;
 use cluster::{Cluster, ZONE_SETTLING_DELAY};
 use leader_loads::LeaderLoads;
 use plan::Plan;

@@ -26,7 +26,7 @@ fn is_repair_urgent(cluster: &Cluster, shard: &Shard, source: usize) -> bool {
 
 /// Whether a copy to `target` that is still in progress should be abandoned.
 pub fn is_target_lost(target: &Node) -> bool {
-    !target.is_active() || target.is_down_for(TARGET_DOWN_DELAY)
+    !target.is_active() || target.state.health.is_down_for(TARGET_DOWN_DELAY)
 }
 
 pub fn is_low_on_space(node: &Node) -> bool {
@@ -52,16 +52,14 @@ pub fn add_copies_for_failed_promotions(cluster: &Cluster, replicas: &mut Replic
         let Some((source, target)) = find_node(pending.from).zip(find_node(pending.to)) else { continue };
         // The leader misses a voter that the descriptor does not list yet.
         let is_promoted = source.is_live() && cluster.count_live_voters(shard) >= 2;
-        let has_copy = shard
-            .descriptor
-            .extra_copy
-            .and_then(find_node)
-            .is_some_and(|node| node.zone == target.zone && !node.is_down_for(TARGET_DOWN_DELAY));
+        let has_copy = shard.descriptor.extra_copy.and_then(find_node).is_some_and(|node| {
+            node.zone == target.zone && !node.state.health.is_down_for(TARGET_DOWN_DELAY)
+        });
         let candidates = cluster.zones[target.zone].iter().copied().filter(|&node| {
             !shard.voters.contains(&node) && replicas.can_hold(shard, node) && plan.can_receive(node)
         });
         if is_promoted
-            && target.is_down_for(TARGET_DOWN_DELAY)
+            && target.state.health.is_down_for(TARGET_DOWN_DELAY)
             && !has_copy
             && let Some(node) = candidates.max_by_key(|&node| replicas.get_spare_bytes(node))
         {
@@ -172,7 +170,7 @@ pub fn plan_urgent_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mu
 pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan) -> bool {
     let needs_extra_copy = |node: usize| {
         !cluster.nodes[node].is_drained()
-            && cluster.nodes[node].is_down_for(cluster.settings.zone_repair_delay)
+            && cluster.nodes[node].state.health.is_down_for(cluster.settings.zone_repair_delay)
     };
     let must_move = |shard, node: usize| {
         let node = &cluster.nodes[node];
@@ -234,7 +232,7 @@ fn is_established(
 ) -> bool {
     is_repair_urgent(cluster, shard, source)
         || cluster.nodes[source].state.mode == NodeMode::Decommissioning
-        || cluster.nodes[target].is_live_for(cluster.settings.node_repair_delay)
+        || cluster.nodes[target].state.health.is_live_for(cluster.settings.node_repair_delay)
             && replicas.can_absorb_voter(shard, target)
 }
 

@@ -1,6 +1,7 @@
 //! Splits, preference orders and moves by load.
 
-use zonemeta_placement::{NodeHealth, plan_changes};
+use zonemeta_placement::plan_changes;
+use zonemeta_protocol::NodeHealth;
 use zonemeta_protocol::*;
 
 use crate::model::Model;

@@ -1,6 +1,7 @@
 //! Growth, drains, decommissioning and disk space.
 
-use zonemeta_placement::{NodeHealth, find_blockers};
+use zonemeta_placement::find_blockers;
+use zonemeta_protocol::NodeHealth;
 use zonemeta_protocol::*;
 
 use crate::model::Model;

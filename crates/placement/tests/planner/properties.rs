@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use zonemeta_placement::{NodeHealth, find_blockers, plan_changes};
+use zonemeta_placement::{find_blockers, plan_changes};
+use zonemeta_protocol::NodeHealth;
 use zonemeta_protocol::*;
 
 use crate::model::Model;

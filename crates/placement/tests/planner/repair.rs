@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use zonemeta_placement::{DiskSpace, NodeHealth, plan_changes};
+use zonemeta_placement::{DiskSpace, plan_changes};
+use zonemeta_protocol::NodeHealth;
 use zonemeta_protocol::*;
 
 use crate::model::Model;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::ObservedStart;
 use zonemeta_protocol::codec::Tagged;
-use zonemeta_protocol::{DiskId, Feature, NodeId};
+use zonemeta_protocol::{DiskId, Feature, NodeHealth, NodeId};
 
 use super::{DelegatedState, Delegation, LocalVoter, ReplicaKey, VoterState};
 use crate::message::Body;
@@ -235,7 +235,7 @@ impl ReplicaContext {
                 check.queried_at.get(&id).is_none_or(|&queried_at| now - queried_at >= QUERY_INTERVAL);
             // An answer needs no sync, so a peer whose disk hangs gives one. A peer that is starting drops the query.
             let peer = self.view.find_peer(id.get_node_id()).filter(|peer| peer.incarnation.is_some());
-            if is_due && peer.is_some_and(|peer| peer.is_live || peer.is_down(now)) {
+            if is_due && peer.is_some_and(|peer| peer.get_health(now) != NodeHealth::Unknown) {
                 check.queried_at.insert(id, now);
                 let disk_id = members().find(|member| member.id == id).map(|member| member.disk_id);
                 queries.push((id, Query { nonce, disk_id, generation }));

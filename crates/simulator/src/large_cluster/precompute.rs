@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use zonemeta_placement::{NodeHealth, NodeState, PlannerInput, plan_changes};
+use zonemeta_placement::{NodeState, PlannerInput, plan_changes};
+use zonemeta_protocol::NodeHealth;
 use zonemeta_protocol::*;
 
 use super::traffic::{build_load, select_key_rates};

@@ -182,9 +182,9 @@ impl Replica {
     pub(super) fn is_leader_returning(&self, context: &ReplicaContext) -> bool {
         let Some((leader, term)) = self.election.latest_leader else { return false };
         let peer = context.view.find_live_peer(leader.get_node_id());
-        let returned_at = peer.and_then(|peer| peer.returned_at).filter(|_| term == self.raft.get_term());
-        returned_at
-            .is_some_and(|time| context.now.monotonic - time < self.compute_campaign_timeout(context, 0))
+        peer.filter(|_| term == self.raft.get_term()).is_some_and(|peer| {
+            !peer.get_health(context.now.monotonic).is_live_for(self.compute_campaign_timeout(context, 0))
+        })
     }
 
     /// Call only while raft-rs has no output pending. Returns whether it has some afterwards.
