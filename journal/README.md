@@ -66,6 +66,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Partitioning and initial placement](partitioning.md)
 - [The peak through a zone's loss, on separate machines](peak-on-separate-machines.md)
 - [Congested regions](congested-regions.md)
+- [One verdict on a node's health](one-health-verdict.md)
 - [The planner](planner.md)
 - [Promise check](promise-check.md)
 - [The proxy](proxy.md)

@@ -242,7 +242,8 @@ impl Measurements {
         let node = self.nodes.get(&node_id);
         let heard_at = node.map(|node| node.reported_at).or(self.expected_since.get(&node_id).copied());
         match (now - heard_at.unwrap_or(now), node) {
-            (silence, _) if silence >= REPORT_TIMEOUT => NodeHealth::Down(silence),
+            (silence, Some(_)) if silence >= REPORT_TIMEOUT => NodeHealth::Down(silence),
+            (silence, None) if silence >= REPORT_TIMEOUT => NodeHealth::NeverLive(silence),
             (_, None) => NodeHealth::Unknown,
             (_, Some(node)) => {
                 node.recovered_at.map_or(NodeHealth::Live, |time| NodeHealth::Recovered(now - time))

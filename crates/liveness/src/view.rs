@@ -30,6 +30,8 @@ pub struct PeerView {
     /// The incarnation that most recently passed the witness check in both directions. Frames from any other
     /// are dropped.
     pub incarnation: Option<Incarnation>,
+    /// When `incarnation` passed that check.
+    pub contacted_at: Option<MonotonicTime>,
     /// Whether heartbeats and frames pass in both directions, and the peer's workers and log make progress.
     /// This is the part of [`PeerView::get_health`] that needs no clock.
     pub is_live: bool,
@@ -95,10 +97,12 @@ impl PeerView {
     pub fn get_health(&self, now: MonotonicTime) -> NodeHealth {
         if self.is_live {
             self.returned_at.map_or(NodeHealth::Live, |time| NodeHealth::Recovered(now - time))
+        } else if self.heard_at != MonotonicTime::default() {
+            NodeHealth::Down(now - self.heard_at)
         } else if now < self.starting_until {
             NodeHealth::Unknown
         } else {
-            NodeHealth::Down(now - self.heard_at.max(self.added_at))
+            NodeHealth::NeverLive(now - self.contacted_at.unwrap_or(self.added_at))
         }
     }
 }

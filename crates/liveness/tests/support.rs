@@ -9,7 +9,7 @@ use zonemeta_liveness::{
     DRIFT_MARGIN, DiskHistory, Heartbeat, Liveness, MAX_PEER_COUNT, PEER_RETENTION, PeerView,
     SUPPORT_DURATION, Suspensions, WorkerReport,
 };
-use zonemeta_protocol::{ClusterId, ClusterMap, DiskId, MonotonicTime, NodeId, NodeInfo, Now};
+use zonemeta_protocol::{ClusterId, ClusterMap, DiskId, MonotonicTime, NodeHealth, NodeId, NodeInfo, Now};
 
 const HOLDER: usize = 0;
 const GRANTOR: usize = 1;
@@ -74,6 +74,10 @@ impl Pair {
 
     fn get_peer_view(&self, index: usize) -> PeerView {
         self.nodes[index].liveness.get_view().peers.first().cloned().unwrap_or_default()
+    }
+
+    fn get_peer_health(&self, index: usize) -> NodeHealth {
+        self.get_peer_view(index).get_health(self.nodes[index].read_clocks(self.time_ms).monotonic)
     }
 
     fn find_held_epoch(&self) -> Option<u64> {
@@ -208,6 +212,32 @@ fn keep_epoch_at_long_round_trips_and_detect_failure_fast_afterwards() {
         pair.run_for(550, |_| None);
         assert!(!pair.get_peer_view(GRANTOR).is_live, "after {round_trip_ms} ms");
     }
+}
+
+#[test]
+fn date_each_change_of_a_peers_health() {
+    // A heartbeat's interval and its delay separate an event from its observation.
+    let is_near = |duration: Duration, expected_ms: u128| duration.as_millis().abs_diff(expected_ms) <= 150;
+    let mut pair = Pair::new();
+    pair.run_for(1000, |_| None);
+    let health = pair.get_peer_health(GRANTOR);
+    assert!(matches!(health, NodeHealth::NeverLive(duration) if is_near(duration, 1000)), "{health:?}");
+    pair.run_connected(1000);
+    assert_eq!(pair.get_peer_health(GRANTOR), NodeHealth::Live);
+    pair.run_for(3000, |_| None);
+    let health = pair.get_peer_health(GRANTOR);
+    assert!(matches!(health, NodeHealth::Down(duration) if is_near(duration, 3000)), "{health:?}");
+    pair.run_connected(2000);
+    let health = pair.get_peer_health(GRANTOR);
+    assert!(matches!(health, NodeHealth::Recovered(duration) if is_near(duration, 2000)), "{health:?}");
+
+    // A new process answers, and fails before the end of its start.
+    pair.restart_node(HOLDER, pair.nodes[HOLDER].history.clone(), 0);
+    pair.run_connected(300);
+    assert_eq!(pair.get_peer_health(GRANTOR), NodeHealth::Unknown);
+    pair.run_for(2000, |_| None);
+    let health = pair.get_peer_health(GRANTOR);
+    assert!(matches!(health, NodeHealth::NeverLive(duration) if is_near(duration, 2300)), "{health:?}");
 }
 
 #[test]

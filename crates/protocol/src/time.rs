@@ -18,6 +18,15 @@ impl Add<Duration> for MonotonicTime {
     }
 }
 
+impl Sub<Duration> for MonotonicTime {
+    type Output = MonotonicTime;
+
+    /// Saturates at zero.
+    fn sub(self, duration: Duration) -> MonotonicTime {
+        MonotonicTime(self.0.saturating_sub(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
 impl Sub for MonotonicTime {
     type Output = Duration;
 

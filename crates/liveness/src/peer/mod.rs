@@ -233,7 +233,7 @@ impl Peer {
                 return;
             }
             (self.view.incarnation, self.view.returned_at) = (Some(incarnation), None);
-            self.detector = FailureDetector::default();
+            (self.view.contacted_at, self.detector) = (Some(now), FailureDetector::default());
             self.frame_received_at = now;
         }
         if echo.sent_at > self.view.echoed_time {

@@ -1,9 +1,12 @@
 //! For how long a leader has missed each member of its shard.
+//!
+//! The [`NodeHealth`] of a member's node dates its failure alike for every leader. A leader adds only what needs the
+//! shard's state, and keeps the earliest start while one cause follows another.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zonemeta_protocol::MonotonicTime;
+use zonemeta_protocol::{MonotonicTime, NodeHealth};
 
 use super::Replica;
 use crate::membership::Member;
@@ -84,22 +87,20 @@ impl Replica {
         let (timers, is_voter) = (&self.leadership.as_ref()?.standby_timers, !member.id.is_standby());
         // A lossy leader loses packets on all its links.
         let heavy_loss_since = peer.heavy_loss_since.filter(|_| is_voter && !context.view.is_lossy);
-        let (started_at, is_start_unknown) = match heavy_loss_since {
-            Some(time) => (time, false),
-            // A new peer or a new process of one has not been heard yet.
-            None if peer.heard_at == MonotonicTime::default() => {
-                (if peer.incarnation.is_none() { peer.added_at } else { now }, true)
-            }
-            None if !peer.is_live => (peer.heard_at, false),
+        let (started_at, is_start_unknown) = match (heavy_loss_since, peer.get_health(now)) {
+            (Some(time), _) => (time, false),
+            (_, NodeHealth::Down(duration)) => (now - duration, false),
+            (_, NodeHealth::NeverLive(duration)) => (now - duration, true),
+            (_, NodeHealth::Unknown) => (now, true),
             // A link that drops the entries can still pass the heartbeats. Only the previous leader knew since when.
-            None if is_voter
+            _ if is_voter
                 && peer.is_lossy
                 && Self::find_live_member(context, member).is_some()
                 && !self.is_voter_current(context, member) =>
             {
                 (now, !timers.has_been_updated)
             }
-            None => return None,
+            _ => return None,
         };
         Some(self.find_downtime(member).unwrap_or(Downtime { started_at, is_start_unknown }))
     }
