@@ -22,7 +22,7 @@ All ran at the lowest priority on 26 cores of a busy machine, and got between a 
 | 13084 | **Wrong answer** | A put could name [bytes that a relocation had released](stale-edits.md#relocations-behind-a-marker) | Fixed in `a55932e7` |
 | 14983, 15444, 15691, 20170 | **Wrong answer** | A record was [dated early](bugs/paused-leader-dates-record-early.md) after a pause of all voters | Fixed in `fb8d7887` |
 | 37784, 54937, 57591 | **Wrong answer** | `get_bucket` showed [an update that a recovery had lost](bugs/cached-entry-shows-lost-update.md) | Fixed in `6ae04510` |
-| 48884 | Early `committed_at` | A shard's first changes were dated 18 days early, by one wrong clock. They expired at once, and the consumer got `cursor_expired`. By reading, the leader knew only two clocks, and the commit clock then starts at the earlier | Known issue. The later clock could expire the whole log |
+| 48884 | Early `committed_at` | A shard's first changes were dated 18 days early, by one wrong clock. They expired at once, and the consumer got `cursor_expired`. By reading, the leader knew only two clocks, and the commit clock then starts at the earlier | [Fixed](dating-changes.md) with the last clock of the absent voter |
 | 8961 | Outage | A [wiped standby did not answer](bugs/wiped-standby-stays-silent.md) | Fixed in `c3ecefea` |
 | 102289 | Outage | A [transfer kept a long timeout](bugs/transfer-keeps-long-timeout.md) | Fixed in `02940162` |
 | 102658 | Outage | Two members [renewed each other's bound](bugs/zone-repeats-stale-bound.md) | Fixed in `08e8b2b7` |

@@ -7,8 +7,9 @@
 **Cause.** All voters were paused with their monotonic clocks, so the leader kept its term. It estimates a peer's wall clock from its own monotonic clock and the last heartbeat.
 It evaluated the put before the next heartbeats, when both estimates and the lifecycle clock lagged by the pause, and outvoted its correct wall clock.
 
-**Fix.** A write is dated no earlier than the lower of its request ID's time and the leader's wall clock. One wrong clock still has no effect, and a later date expires nothing early.
+**First fix.** A write was dated no earlier than the lower of its request ID's time and the leader's wall clock. By reading, that left the error for a request ID from before the pause,
+for a leader whose wall clock is behind too, and for the marker of an expiry, which has no request.
 
-**Limit.** By reading, the error remains until the next heartbeats for a request ID from before the pause, for a leader whose wall clock is behind too, and for the marker of an expiry, which has no request.
+**Fix.** The leader [detects the pause](../dating-changes.md), and dates nothing until the next heartbeats.
 
-**Test.** `date_record_after_stop_of_monotonic_clock_by_request_and_wall_clock`.
+**Test.** `date_write_correctly_after_a_pause_of_all_monotonic_clocks`.

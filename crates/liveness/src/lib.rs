@@ -19,6 +19,7 @@ mod probe;
 mod suspension;
 mod tracker;
 mod view;
+mod wall_clock;
 mod witness;
 
 use std::time::Duration;
@@ -29,6 +30,7 @@ pub use probe::*;
 pub use suspension::*;
 pub use tracker::*;
 pub use view::*;
+pub use wall_clock::*;
 pub use witness::*;
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);

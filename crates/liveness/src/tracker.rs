@@ -188,6 +188,7 @@ impl Liveness {
             output.heartbeats = self.build_heartbeats(now);
         }
         let mut view = self.build_view();
+        view.wall_clock.record_reading(now);
         if view.is_draining {
             view.drain_started_at.get_or_insert(now.monotonic);
         }
@@ -284,6 +285,7 @@ impl Liveness {
             local_delay: self.network.local_delay,
             disk: self.get_disk_condition(),
             processor: self.shedding.condition,
+            wall_clock: self.view.wall_clock,
             peers: self.peers.values().map(Peer::get_view).collect(),
         }
     }

@@ -62,8 +62,7 @@ pub struct PeerView {
     pub echoed_at: MonotonicTime,
     /// The latest local send time that `incarnation` has echoed. It orders the peer's incarnations.
     pub echoed_time: MonotonicTime,
-    /// The peer's wall clock minus the local monotonic clock.
-    pub wall_offset_ms: i64,
+    pub wall_clock: crate::WallClockSample,
     /// Whether neither node has needed the other for [`SUPPORT_DURATION`], nor did the peer in its latest heartbeat.
     /// It may then be silent without a fault, because its [`crate::PEER_RETENTION`] can expire before the local one.
     pub is_unneeded: bool,
@@ -133,6 +132,7 @@ pub struct LivenessView {
     pub local_delay: Duration,
     pub disk: DiskCondition,
     pub processor: ProcessorCondition,
+    pub wall_clock: crate::LocalWallClock,
     /// Sorted by node ID.
     pub peers: Vec<PeerView>,
 }

@@ -405,7 +405,7 @@ fn measure_wall_error_ms(pause_ms: u64, socket_delay_ms: u64) -> i64 {
     pair.in_flight.push((pair.time_ms, heartbeat));
     pair.run_node(HOLDER);
     assert!(pair.get_peer_view(HOLDER).is_live);
-    pair.get_peer_view(HOLDER).wall_offset_ms
+    pair.get_peer_view(HOLDER).wall_clock.offset_ms
 }
 
 #[test]

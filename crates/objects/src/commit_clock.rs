@@ -3,12 +3,15 @@
 //! Every proposal carries a stamp above all that were assigned, and the next leader and the children of splits continue
 //! from it. Once a proposal is applied, no later commit can therefore have a lower stamp.
 
+use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{CommitStamp, MonotonicTime, Now, Timestamp};
 use zonemeta_replication::MedianClock;
 
 /// A peer's clock is known from its heartbeats, so the median lags by their latency. The leader's own clock counts up to this
 /// far ahead of it, so that a change is not dated before its request.
 const MAX_LEADER_OFFSET_MS: u64 = 5;
+/// How far a clock that has followed the monotonic clock may lag behind a request.
+const MAX_LAG_MS: u64 = 1000;
 
 pub(crate) struct CommitClock {
     /// The lowest stamp that can still be assigned.
@@ -48,6 +51,18 @@ impl CommitClock {
         self.reading = CommitStamp(self.reading.0 + step_ns).max(earliest);
     }
 
+    /// Returns false if a change would be dated before its request, whose ID has the time `request_ms`.
+    ///
+    /// Of two clocks that disagree, a new leader starts at the earlier. A request that confirms the later one advances the
+    /// reading, but only within the permitted skew, because the caller may share a wrong clock.
+    pub fn follow_request(&mut self, median_clock: MedianClock, request_ms: u64) -> bool {
+        let request_ms = request_ms.min(median_clock.latest_ms);
+        if request_ms <= median_clock.earliest_ms.saturating_add(MAX_REQUEST_ID_SKEW_MS) {
+            self.reading = self.reading.max(CommitStamp::from_time(Timestamp(request_ms)));
+        }
+        request_ms <= self.reading.to_time().0 + MAX_LAG_MS
+    }
+
     /// Returns a stamp above all earlier ones. The caller must open a proposal.
     pub fn assign_stamp(&mut self) -> CommitStamp {
         let stamp = self.reading.max(self.next_stamp);
@@ -70,7 +85,7 @@ mod tests {
         [wall_ms, earliest_ms, latest_ms]: [u64; 3],
     ) -> u64 {
         let now = Now { monotonic: MonotonicTime(elapsed_ms * 1_000_000), wall_ms };
-        clock.advance_time(now, MedianClock { earliest_ms, latest_ms }, 0);
+        clock.advance_time(now, MedianClock::new(earliest_ms, latest_ms), 0);
         clock.assign_stamp().to_time().0
     }
 
@@ -95,14 +110,16 @@ mod tests {
         }
     }
 
-    /// A known issue. Two clocks do not show which one is wrong, and the later one could expire the whole log.
     #[test]
-    fn date_first_change_of_new_leader_by_the_earlier_of_two_clocks() {
-        let mut clock = CommitClock::new(start_clock().get_next_stamp());
-        let (behind_ms, time_ms) = (START_MS + HOUR_MS, START_MS + 9 * HOUR_MS);
-        assert!(
-            assign_time(&mut clock, 0, [time_ms, behind_ms, time_ms]) <= behind_ms + MAX_LEADER_OFFSET_MS
-        );
+    fn date_no_change_before_its_request_if_two_clocks_disagree() {
+        let time_ms = START_MS + 9 * HOUR_MS;
+        for (error_ms, is_accepted) in [(60_000, true), (8 * HOUR_MS, false)] {
+            let mut clock = CommitClock::new(start_clock().get_next_stamp());
+            assign_time(&mut clock, 0, [time_ms, time_ms - error_ms, time_ms]);
+            let median_clock = MedianClock::new(time_ms - error_ms, time_ms);
+            assert_eq!(clock.follow_request(median_clock, time_ms + 5000), is_accepted);
+            assert_eq!(clock.assign_stamp().to_time().0 == time_ms, is_accepted);
+        }
     }
 
     #[test]

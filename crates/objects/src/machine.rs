@@ -249,7 +249,7 @@ impl ObjectMachine {
     }
 
     pub(crate) fn advance_commit_clock(&mut self, context: &MachineContext<'_>) {
-        self.commit_clock.advance_time(context.now, context.median_clock, self.clock.time.now_ms);
+        self.commit_clock.advance_time(context.now, context.median_clock.break_tie(), self.clock.time.now_ms);
     }
 
     fn seal_proposal(&mut self) {

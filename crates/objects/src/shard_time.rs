@@ -151,7 +151,7 @@ impl ShardClock {
         let elapsed_ms = (now - advanced_until).as_millis() as u64;
         self.advanced_until = Some(advanced_until + Duration::from_millis(elapsed_ms));
         let time = &mut self.time;
-        let MedianClock { earliest_ms, latest_ms } = median_clock;
+        let MedianClock { earliest_ms, latest_ms, .. } = median_clock;
         if time.now_ms > 0 {
             let limit_ms = unapplied_since_ms.map_or(u64::MAX, |since_ms| since_ms + MAX_COMMIT_TIME_MS);
             time.now_ms += elapsed_ms.min(limit_ms.saturating_sub(time.now_ms));

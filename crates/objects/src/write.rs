@@ -84,7 +84,7 @@ impl ObjectMachine {
                     WriteOutcome::PreconditionFailed | WriteOutcome::Failed(_)
                 )
             {
-                return Ok(Sequenced::from_applied(Err(MedianClock::FUTURE_ID_REJECTION)));
+                return Ok(Sequenced::from_applied(Err(MedianClock::RETRY_REJECTION)));
             }
             return Ok(answer_duplicate(uuid, request.get_write().map(KeyWrite::compute_digest), recorded));
         }
@@ -97,8 +97,8 @@ impl ObjectMachine {
         {
             return Ok(Sequenced { value: Err(rejection), sequence: rows.record.sequence });
         }
-        if is_early_lookup {
-            return Ok(Sequenced::from_applied(Err(MedianClock::FUTURE_ID_REJECTION)));
+        if is_early_lookup || request.get_write().is_some() && !self.prepare_commit_time(context, request) {
+            return Ok(Sequenced::from_applied(Err(MedianClock::RETRY_REJECTION)));
         }
         self.clock.time.wall.used_times.insert_time(get_uuid_time_ms(uuid));
         let outcome = match request.get_write() {
@@ -110,6 +110,14 @@ impl ObjectMachine {
             }
         };
         Ok(Sequenced { value: Ok(outcome), sequence: self.pipeline.get_last_sequence() })
+    }
+
+    /// Returns false if the write's change would get an early `committed_at`.
+    fn prepare_commit_time(&mut self, context: &MachineContext<'_>, request: &KeyRequest) -> bool {
+        let median_clock = context.median_clock.break_tie();
+        median_clock.earliest_ms == median_clock.latest_ms
+            || !self.is_bucket_logged(get_bucket_id(&request.position))
+            || self.commit_clock.follow_request(median_clock, get_uuid_time_ms(request.uuid))
     }
 
     fn execute_write(&mut self, evaluation: &Evaluation<'_>, rows: &KeyRows) -> StorageResult<WriteOutcome> {
@@ -173,6 +181,7 @@ impl ObjectMachine {
         let rejection = match (bucket.value.state, request.get_write()) {
             (BucketState::Deleted, _) => Rejection::BucketDeleted,
             (BucketState::Fenced, Some(_)) => Rejection::BucketFenced,
+            _ if context.median_clock.is_outdated => MedianClock::RETRY_REJECTION,
             _ if lead_ms > MAX_REQUEST_ID_SKEW_MS => Rejection::InvalidArgument(format!(
                 "request_id UUID {} is {lead_ms} ms ahead of the cluster's clock; expected at most \
                  {MAX_REQUEST_ID_SKEW_MS} ms",

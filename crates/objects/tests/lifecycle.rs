@@ -301,8 +301,7 @@ fn date_a_record_correctly_if_a_new_leader_knows_two_clocks_and_its_own_is_wrong
         let (true_ms, uuid) = (shard.now.wall_ms, shard.generate_uuid());
         let wrong_ms = true_ms.saturating_add_signed(error_ms);
         shard.now.wall_ms = wrong_ms;
-        shard.median_clock =
-            MedianClock { earliest_ms: true_ms.min(wrong_ms), latest_ms: true_ms.max(wrong_ms) };
+        shard.median_clock = MedianClock::new(true_ms.min(wrong_ms), true_ms.max(wrong_ms));
         get_version(shard.execute_request(build_put("key", uuid, &[])));
         assert_eq!(shard.get_record("key").unwrap().modified_at.0, true_ms, "error_ms is {error_ms}");
     }

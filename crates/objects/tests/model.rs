@@ -269,7 +269,7 @@ impl Simulation {
             (Expectation::Outcome { .. }, Err(Rejection::BucketFenced)) => "bucket_fenced",
             (
                 Expectation::Outcome { is_early: true, .. },
-                Err(zonemeta_replication::MedianClock::FUTURE_ID_REJECTION),
+                Err(zonemeta_replication::MedianClock::RETRY_REJECTION),
             ) => {
                 return;
             }

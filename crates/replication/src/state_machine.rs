@@ -11,6 +11,8 @@ use bytes::Bytes;
 use zonemeta_protocol::{DiskFullness, Now, Operation, Position, Rejection, Reply, ShardRequest, Timestamp};
 use zonemeta_storage::{BlockReads, Engine, RowReader, StorageResult, WriteBatch};
 
+use crate::MedianClock;
+
 /// Names one request until it is answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReplyId(pub u64);
@@ -42,27 +44,6 @@ pub struct Proposal {
     /// A few bytes, such as counters, that replace the previous proposal's and are passed to the next
     /// leader's machine. Empty in a new shard.
     pub machine_state: Bytes,
-}
-
-/// Bounds on the median wall clock of a shard's voters, in Unix milliseconds. They are equal when every
-/// voter's clock is known.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct MedianClock {
-    pub earliest_ms: u64,
-    pub latest_ms: u64,
-}
-
-impl MedianClock {
-    /// The answer to a lookup of an ID for which [`MedianClock::has_reached_id`] is false.
-    pub const FUTURE_ID_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 200 };
-    /// Covers the delay of the peers' clock samples. It is shorter than any recovery, which follows a start or a timeout.
-    const MAX_FENCED_LEAD_MS: u64 = 100;
-
-    /// Whether every later recovery expires `uuid`. Until then, `not_committed` would not be final, because a recovery
-    /// can lose the ID's outcome.
-    pub fn has_reached_id(self, uuid: zonemeta_protocol::Uuid) -> bool {
-        zonemeta_protocol::get_uuid_time_ms(uuid).saturating_sub(self.earliest_ms) <= Self::MAX_FENCED_LEAD_MS
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -108,7 +89,8 @@ pub struct MachineContext<'a> {
 impl MachineContext<'_> {
     /// Returns the leader's wall clock, limited to the voters' median so that one wrong clock dates nothing.
     pub fn get_timestamp(&self) -> Timestamp {
-        Timestamp(self.now.wall_ms.max(self.median_clock.earliest_ms).min(self.median_clock.latest_ms))
+        let MedianClock { earliest_ms, latest_ms, .. } = self.median_clock.break_tie();
+        Timestamp(self.now.wall_ms.max(earliest_ms).min(latest_ms))
     }
 }
 

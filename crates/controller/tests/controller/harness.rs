@@ -63,7 +63,7 @@ impl Controller {
     ) -> T {
         let mut context = MachineContext {
             now: self.now,
-            median_clock: MedianClock { earliest_ms: self.now.wall_ms, latest_ms: self.now.wall_ms },
+            median_clock: MedianClock::new(self.now.wall_ms, self.now.wall_ms),
             disk_fullness: Default::default(),
             cluster_version: self.node_version,
             controller_era: 0,

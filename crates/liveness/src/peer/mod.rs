@@ -318,7 +318,8 @@ impl Peer {
         let min_age = heartbeat.socket_delay.min(max_age);
         if max_age - min_age <= MAX_FAILURE_TIMEOUT {
             let sent_at_ms = (now.0 - min_age.as_nanos() as u64) / 1_000_000;
-            self.view.wall_offset_ms = (heartbeat.wall_ms as i64).saturating_sub(sent_at_ms as i64);
+            let offset_ms = (heartbeat.wall_ms as i64).saturating_sub(sent_at_ms as i64);
+            self.view.wall_clock = crate::WallClockSample { offset_ms, read_after: echo.sent_at };
         }
     }
 

@@ -26,10 +26,8 @@ fn build_added_rows(
 
 /// Dates the recovery by the latest clock in view, so that a slow one leaves no earlier request ID valid.
 fn recover_object_state(context: &ReplicaContext, machine_state: &[u8]) -> StorageResult<bytes::Bytes> {
-    let (monotonic_ms, peers) =
-        (context.now.monotonic.0 / 1_000_000, context.view.peers.iter().filter(|peer| peer.is_live));
-    let wall_ms = peers
-        .map(|peer| monotonic_ms.saturating_add_signed(peer.wall_offset_ms))
+    let wall_ms = (context.view.peers.iter().filter(|peer| peer.is_live))
+        .map(|peer| peer.wall_clock.estimate_time_ms(context.now.monotonic))
         .fold(context.now.wall_ms, u64::max);
     Ok(zonemeta_objects::recover_machine_state(machine_state, wall_ms)?.into())
 }

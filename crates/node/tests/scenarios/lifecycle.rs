@@ -1,9 +1,6 @@
 //! What a change of leader does to the clock of the lifecycle rules.
 
-use zonemeta_protocol::{
-    BucketCommand, BucketId, BucketLayout, BucketRequest, BucketSettings, LifecycleRule, Position, Reply,
-    ShardRequest,
-};
+use zonemeta_protocol::{BucketSettings, LifecycleRule, Position, Reply, ShardRequest};
 
 use crate::harness::*;
 
@@ -11,22 +8,12 @@ const EXPIRY_AGE_S: u32 = 10;
 
 /// Returns a position that the rule covers.
 fn set_expiry_rule(cluster: &mut Cluster) -> Position {
-    let (layout, range) = (BucketLayout::new(BucketId(1), 16), cluster.read_descriptor(SHARD).range);
-    let mut positions = (0..).map(|index| layout.locate_key(&format!("key-{index}")));
-    let position = positions.find(|position| range.contains(position)).unwrap();
-    cluster.wait_for_reconciliation(SHARD, ShardRequest::Get { position: position.clone() });
     let rule = LifecycleRule { expire_after_s: Some(EXPIRY_AGE_S.into()), ..Default::default() };
-    let settings = BucketSettings { generation: 1, lifecycle_rules: vec![rule], ..Default::default() };
-    let command = BucketCommand::MergeDescriptor(settings.into());
-    cluster.call_leader(SHARD, BucketRequest { position: position.clone(), layout, command }.into()).unwrap();
-    cluster.run_for(2 * SECOND);
-    position
+    cluster.set_bucket_settings(BucketSettings { lifecycle_rules: vec![rule], ..Default::default() })
 }
 
 fn put_record(cluster: &mut Cluster, position: &Position) {
-    let mut write = cluster.build_put(SHARD, "key", 1);
-    write.position = position.clone();
-    cluster.sign_write(&mut write);
+    let write = cluster.build_put_at(position);
     cluster.call_leader(SHARD, ShardRequest::Write(write)).unwrap();
 }
 

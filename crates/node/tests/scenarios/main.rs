@@ -10,6 +10,7 @@ mod catalog_copies;
 mod catch_up;
 mod crashes;
 mod damaged_disks;
+mod dates;
 mod decoding;
 mod diagnosis;
 mod discovery;

@@ -1,8 +1,8 @@
 //! Appends each change of a key to the log, in the proposal of its write.
 
 use zonemeta_protocol::{
-    BucketDescriptor, BucketState, ChangeType, FeedStart, LoggedChange, Mutation, ObjectContent, RecordStamp,
-    UNNAMED_BUCKET, pack_record,
+    BucketDescriptor, BucketId, BucketState, ChangeType, FeedStart, LoggedChange, Mutation, ObjectContent,
+    RecordStamp, UNNAMED_BUCKET, pack_record,
 };
 use zonemeta_storage::StorageResult;
 
@@ -27,6 +27,15 @@ struct ChangeSummary<'a> {
 }
 
 impl ObjectMachine {
+    fn has_feed(&self, bucket_id: BucketId) -> bool {
+        self.buckets.find_descriptor(bucket_id).is_some_and(|stored| stored.settings.feed.is_some())
+    }
+
+    /// Whether a feed or a backup needs the bucket's changes.
+    pub(crate) fn is_bucket_logged(&self, bucket_id: BucketId) -> bool {
+        self.policy.value.complete_log_start.is_some() || self.has_feed(bucket_id)
+    }
+
     /// Has no effect unless the bucket has a feed, or a backup hold exists.
     #[inline]
     pub(crate) fn record_change(
@@ -35,9 +44,7 @@ impl ObjectMachine {
         change: KeyChange<'_>,
     ) -> StorageResult<()> {
         let bucket_id = get_bucket_id(evaluation.position);
-        let has_feed =
-            self.buckets.find_descriptor(bucket_id).is_some_and(|stored| stored.settings.feed.is_some());
-        if !has_feed && self.policy.value.complete_log_start.is_none() {
+        if !self.is_bucket_logged(bucket_id) {
             return Ok(());
         }
         let Some(summary) = self.summarize_change(evaluation, change)? else { return Ok(()) };
@@ -49,7 +56,7 @@ impl ObjectMachine {
             }
             _ => None,
         };
-        let stamp = self.commit_clock.assign_stamp();
+        let (stamp, has_feed) = (self.commit_clock.assign_stamp(), self.has_feed(bucket_id));
         if self.log_tail.end <= self.buckets.log_state.get_first_retained() {
             self.buckets.log_state.first_stamp = stamp;
             self.write_log_state();

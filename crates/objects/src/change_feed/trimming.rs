@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use zonemeta_protocol::{BucketId, BucketState, CommitStamp, DiskFullness, Feature, ShardId};
+use zonemeta_protocol::{BucketId, BucketState, CommitStamp, DiskFullness, Feature, ShardId, Timestamp};
 use zonemeta_replication::MachineContext;
 use zonemeta_replication::row_keys::{SHARD_FAMILY, encode_shard_key};
 use zonemeta_storage::Engine;
@@ -110,7 +110,9 @@ impl ObjectMachine {
         let end = end.min(self.pipeline.get_applied_stamp());
         let retention_s = self.compute_log_retention_s();
         let age_ms = compute_expiry_age_ms(retention_s);
-        let expiry_stamp = self.commit_clock.get_reading().subtract_ms(age_ms);
+        // A request can advance the commit clock beyond the median.
+        let median_stamp = CommitStamp::from_time(Timestamp(context.median_clock.break_tie().earliest_ms));
+        let expiry_stamp = self.commit_clock.get_reading().min(median_stamp).subtract_ms(age_ms);
         let expiry_stamp = expiry_stamp.min(self.policy.value.find_held_log_start().unwrap_or(expiry_stamp));
         let is_due = start.max(self.buckets.log_state.first_stamp)
             < expiry_stamp.subtract_ms((age_ms / TRIM_DIVISOR).max(MIN_TRIM_INTERVAL_MS));

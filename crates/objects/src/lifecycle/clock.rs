@@ -23,6 +23,15 @@ const MAX_STEP_INCREASE_MS: u64 = MAX_REQUEST_ID_SKEW_MS;
 /// The median counts as known while its bounds are this close.
 const MAX_UNCERTAINTY_MS: u64 = 10_000;
 
+fn is_median_known(median_clock: MedianClock) -> bool {
+    median_clock.latest_ms.saturating_sub(median_clock.earliest_ms) <= MAX_UNCERTAINTY_MS
+}
+
+/// An expiry has no request whose ID could show that its marker or its change is dated early.
+pub(super) fn can_date_expiry(median_clock: MedianClock) -> bool {
+    !median_clock.is_outdated && is_median_known(median_clock.break_tie())
+}
+
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ClockState {
     /// Unix time. 0 until the median is known.
@@ -53,8 +62,8 @@ impl LifecycleClock {
         let advanced_until = self.advanced_until.unwrap_or(now);
         let elapsed_ms = (now - advanced_until).as_millis() as u64;
         self.advanced_until = Some(advanced_until + Duration::from_millis(elapsed_ms));
-        let (state, MedianClock { earliest_ms, latest_ms }) = (&mut self.state, median_clock);
-        let is_known = latest_ms.saturating_sub(earliest_ms) <= MAX_UNCERTAINTY_MS;
+        let (state, MedianClock { earliest_ms, latest_ms, .. }) = (&mut self.state, median_clock);
+        let is_known = is_median_known(median_clock);
         if state.time_ms == 0 {
             state.time_ms = if is_known { earliest_ms } else { 0 };
             return is_known;
@@ -90,14 +99,12 @@ impl LifecycleClock {
     /// `request_ms`, the time in the write's request ID, confirms that. `wall_ms` replaces an unknown median.
     pub fn get_write_time(&self, median_clock: MedianClock, wall_ms: u64, request_ms: u64) -> Timestamp {
         let ClockState { time_ms, step_ms, .. } = self.state;
-        let MedianClock { earliest_ms, latest_ms } = median_clock;
+        let MedianClock { earliest_ms, latest_ms, .. } = median_clock;
         let latest_ms = if latest_ms == u64::MAX { wall_ms } else { latest_ms };
         let is_latest_wrong = time_ms > 0
             && latest_ms > time_ms + step_ms.max(0) as u64 + MAX_STEP_INCREASE_MS
             && earliest_ms + MAX_CORRECTION_MS >= time_ms;
-        // After a stop of the monotonic clock, both this clock and the estimate of the median lag until the next heartbeats.
-        let min_ms = time_ms.max(request_ms.min(wall_ms));
-        Timestamp(min_ms.max(if is_latest_wrong {
+        Timestamp(time_ms.max(if is_latest_wrong {
             request_ms.min(latest_ms).max(earliest_ms)
         } else {
             latest_ms
@@ -115,20 +122,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn date_record_after_stop_of_monotonic_clock_by_request_and_wall_clock() {
-        let (stale_ms, true_ms) = (1_800_000_000_000, 1_800_000_060_000);
-        let median_clock = MedianClock { earliest_ms: stale_ms, latest_ms: stale_ms };
-        let mut clock = LifecycleClock::new(ClockState::default(), None);
-        clock.advance_time(MonotonicTime(0), median_clock);
-        assert_eq!(clock.get_write_time(median_clock, true_ms, true_ms), Timestamp(true_ms));
-        for (wall_ms, request_ms) in [(true_ms, stale_ms), (stale_ms, true_ms)] {
-            assert_eq!(clock.get_write_time(median_clock, wall_ms, request_ms), Timestamp(stale_ms));
-        }
-    }
-
-    #[test]
     fn date_record_by_later_clock_until_median_is_known() {
-        let median_clock = MedianClock { earliest_ms: 1_795_000_000_000, latest_ms: 1_800_000_000_000 };
+        let median_clock = MedianClock::new(1_795_000_000_000, 1_800_000_000_000);
         let mut clock = LifecycleClock::new(ClockState::default(), None);
         assert!(!clock.advance_time(MonotonicTime(0), median_clock));
         let write_time = clock.get_write_time(median_clock, median_clock.earliest_ms, 0);

@@ -130,10 +130,15 @@ impl ObjectMachine {
         position: &Position,
         request_ms: u64,
     ) -> Timestamp {
+        let median_clock = context.median_clock.break_tie();
+        let request_ms = request_ms.max(median_clock.earliest_ms);
         (self.lifecycle.clock.as_ref())
             .filter(|_| self.find_rule_settings(get_bucket_id(position)).is_some())
             .map_or_else(
-                || context.get_timestamp(),
+                || match median_clock.latest_ms {
+                    u64::MAX => context.get_timestamp(),
+                    latest_ms => context.get_timestamp().max(Timestamp(request_ms.min(latest_ms))),
+                },
                 |clock| clock.get_write_time(context.median_clock, context.now.wall_ms, request_ms),
             )
     }
@@ -247,6 +252,7 @@ impl ObjectMachine {
                 && progress.generation == settings.generation
                 && self.buckets.get_status(bucket_id).value.state == BucketState::Open
                 && !self.needs_reconciliation(context)
+                && clock::can_date_expiry(context.median_clock)
         })
     }
 

@@ -71,7 +71,7 @@ impl Shard {
             descriptor,
             settings,
             now: Now { monotonic: MonotonicTime(0), wall_ms: START_MS },
-            median_clock: MedianClock { earliest_ms: START_MS, latest_ms: START_MS },
+            median_clock: MedianClock::new(START_MS, START_MS),
             disk_fullness: DiskFullness::Available,
             cluster_version: WIRE_VERSION,
             read_jobs: Vec::new(),
@@ -212,7 +212,7 @@ impl Shard {
 
     pub fn set_wall_clocks(&mut self, wall_ms: u64) {
         self.now.wall_ms = wall_ms;
-        self.median_clock = MedianClock { earliest_ms: wall_ms, latest_ms: wall_ms };
+        self.median_clock = MedianClock::new(wall_ms, wall_ms);
     }
 
     pub fn advance_time(&mut self, duration_ms: u64) {

@@ -136,31 +136,37 @@ impl Replica {
     }
 
     pub fn get_median_clock(&self, context: &ReplicaContext) -> MedianClock {
-        let monotonic_ms = context.now.monotonic.0 / 1_000_000;
-        let local_ms = context.now.wall_ms;
         // One half has one clock per zone.
         let is_incoming = self.find_local_role() == Some(Role::Incoming);
-        let voters =
-            self.header.membership.iter_half(if is_incoming { Role::Outgoing } else { Role::Incoming });
-        let mut peers = voters.filter_map(|voter| Self::find_live_member(context, voter)).peekable();
+        let iter_voters =
+            || self.header.membership.iter_half(if is_incoming { Role::Outgoing } else { Role::Incoming });
         let find_zone = |node_id| context.map.find_node(node_id).map(|node| &node.zone);
-        let standby = peers.peek().is_none().then(|| {
-            self.iter_live_quorum_members(context)
-                .find(|peer| find_zone(peer.node_id) != find_zone(context.node_id))
-        });
-        let mut peer_clocks = peers
-            .chain(standby.flatten())
-            .map(|peer| monotonic_ms.saturating_add_signed(peer.wall_offset_ms));
-        match (peer_clocks.next(), peer_clocks.next()) {
-            (Some(first_ms), Some(second_ms)) => {
-                let median_ms = local_ms.clamp(first_ms.min(second_ms), first_ms.max(second_ms));
-                MedianClock { earliest_ms: median_ms, latest_ms: median_ms }
-            }
-            (Some(peer_ms), None) => {
-                MedianClock { earliest_ms: local_ms.min(peer_ms), latest_ms: local_ms.max(peer_ms) }
-            }
-            _ => MedianClock { earliest_ms: 0, latest_ms: u64::MAX },
+        let is_remote = |peer: &&PeerView| find_zone(peer.node_id) != find_zone(context.node_id);
+        let read_clock = |peer: &PeerView| peer.wall_clock.estimate_time_ms(context.now.monotonic);
+        let is_outdated =
+            |peer: &PeerView| context.view.wall_clock.is_sample_outdated(context.now, &peer.wall_clock);
+        let mut peers = iter_voters().filter_map(|voter| Self::find_live_member(context, voter));
+        let Some(first) = peers.next().or_else(|| self.iter_live_quorum_members(context).find(is_remote))
+        else {
+            return MedianClock::new(0, u64::MAX);
+        };
+        let (local_ms, first_ms) = (context.now.wall_ms, read_clock(first));
+        let (earliest_ms, latest_ms) = (local_ms.min(first_ms), local_ms.max(first_ms));
+        if let Some(second) = peers.next() {
+            let median_ms = read_clock(second).clamp(earliest_ms, latest_ms);
+            let is_outdated = is_outdated(first) || is_outdated(second);
+            return MedianClock { is_outdated, ..MedianClock::new(median_ms, median_ms) };
         }
+        let absent_clock_ms = iter_voters()
+            .filter_map(|voter| context.view.find_peer(voter.id.get_node_id()))
+            .find(|peer| {
+                peer.node_id != first.node_id
+                    && !is_outdated(peer)
+                    && is_remote(peer)
+                    && find_zone(peer.node_id) != find_zone(first.node_id)
+            })
+            .map(read_clock);
+        MedianClock { earliest_ms, latest_ms, absent_clock_ms, is_outdated: is_outdated(first) }
     }
 
     /// Whether this replica leads, and every other voter is live and receives entries as they are proposed.

@@ -18,7 +18,7 @@ pub(crate) fn measure_clock_error(now: Now, view: &LivenessView, metrics: &Metri
     let live_peers = view.peers.iter().filter(|peer| peer.is_live);
     let local_offset_ms = now.wall_ms as i64 - (now.monotonic.0 / 1_000_000) as i64;
     if let Some(error_ms) =
-        compute_median_error(live_peers.map(|peer| local_offset_ms.saturating_sub(peer.wall_offset_ms)))
+        compute_median_error(live_peers.map(|peer| local_offset_ms.saturating_sub(peer.wall_clock.offset_ms)))
     {
         metrics.clock_error.set(error_ms);
         zonemeta_client::set_wall_clock_error(if is_corrected(error_ms) { error_ms } else { 0 });

@@ -26,6 +26,7 @@ pub use self::disk::VirtualDisk;
 use self::machine::Machine;
 pub use self::network::{Header, Kind, Network, Packet, RuleId};
 pub use self::splits::*;
+pub use machine::START_WALL_MS;
 
 /// The latency of the network, and by default of each disk operation.
 pub const STEP: Duration = Duration::from_millis(1);

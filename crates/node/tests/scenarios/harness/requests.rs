@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use zonemeta_node::{ConnectionId, Input};
 use zonemeta_protocol::{
-    BucketId, CatalogEntry, Condition, ControlRequest, ControlResponse, ERA_SHIFT, Mutation, NodeId,
-    ObjectContent, Position, Record, Rejection, Reply, Request, RequestBody, ShardId, ShardRequest,
-    SigningKey, WriteOutcome, WriteRequest, build_uuid, codec, encode_key,
+    BucketCommand, BucketId, BucketLayout, BucketRequest, BucketSettings, CatalogEntry, Condition,
+    ControlRequest, ControlResponse, ERA_SHIFT, Mutation, NodeId, ObjectContent, Position, Record, Rejection,
+    Reply, Request, RequestBody, ShardId, ShardRequest, SigningKey, WriteOutcome, WriteRequest, build_uuid,
+    codec, encode_key,
 };
 
 use super::machine::START_WALL_MS;
-use super::{Cluster, MILLISECOND, NODE_IDS, WAIT_TIMEOUT};
+use super::{Cluster, MILLISECOND, NODE_IDS, SECOND, SHARD, WAIT_TIMEOUT};
 
 #[track_caller]
 fn decode_value(reply: Reply) -> Option<u64> {
@@ -51,6 +52,25 @@ impl Cluster {
         };
         self.sign_write(&mut write);
         write
+    }
+
+    pub fn build_put_at(&mut self, position: &Position) -> WriteRequest {
+        let mut write = WriteRequest { position: position.clone(), ..self.build_put(SHARD, "key", 1) };
+        self.sign_write(&mut write);
+        write
+    }
+
+    /// Gives `SHARD` the first update of a bucket, and returns a position of that bucket.
+    pub fn set_bucket_settings(&mut self, settings: BucketSettings) -> Position {
+        let (layout, range) = (BucketLayout::new(BucketId(1), 16), self.read_descriptor(SHARD).range);
+        let mut positions = (0..).map(|index| layout.locate_key(&format!("key-{index}")));
+        let position = positions.find(|position| range.contains(position)).unwrap();
+        self.wait_for_reconciliation(SHARD, ShardRequest::Get { position: position.clone() });
+        let command = BucketCommand::MergeDescriptor(BucketSettings { generation: 1, ..settings }.into());
+        self.call_leader(SHARD, BucketRequest { position: position.clone(), layout, command }.into())
+            .unwrap();
+        self.run_for(2 * SECOND);
+        position
     }
 
     /// Signs `write` for a bucket whose only stripe holds its position.
