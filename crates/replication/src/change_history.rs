@@ -32,7 +32,7 @@ struct Mark {
 pub(crate) struct ChangeHistory {
     /// The row of an earlier replica of the shard is ignored.
     pub replica_id: ReplicaId,
-    /// While the replica is installing: the state of its rows, if it has any.
+    /// While the replica is incomplete: the state of its rows, if it has any.
     pub suspended_state: Option<RowState>,
     /// Oldest first, so those of ancestors precede the shard's own.
     marks: Vec<Mark>,

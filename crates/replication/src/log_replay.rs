@@ -72,7 +72,7 @@ impl ReplayedReplica {
     fn has_unapplied_split(&self) -> bool {
         let committed_count = (self.vote_state.commit_index - self.applied.entry.index) as usize;
         let mut committed = self.log.iter_entries_after(self.applied.entry.index).take(committed_count);
-        !self.header.is_installing
+        !self.header.is_incomplete
             && committed.any(|entry| matches!(codec::decode(&entry.data), Ok(Command::Split { .. })))
     }
 
@@ -96,11 +96,11 @@ fn restart_tail(
 ) -> StorageResult<()> {
     let (shard_id, mut builder) = (header.descriptor.id, WriteBatchBuilder::default());
     tracing::warn!(shard_id = shard_id.0, log_index = entry.index, "skipping damaged archived entries");
-    if !header.is_installing {
+    if !header.is_incomplete {
         let state = RowState { shard_id, entry: applied.entry };
         ChangeHistory::new(header.replica_id, Some(state)).put_row(shard_id, &mut builder);
     }
-    ReplicaHeader { is_installing: true, ..header }.put_row(&mut builder);
+    ReplicaHeader { is_incomplete: true, ..header }.put_row(&mut builder);
     AppliedState { entry, ..applied }.put_row(shard_id, &mut builder);
     engine.write(&[builder.take_batch()])
 }
@@ -208,12 +208,12 @@ impl LogReplay {
             let key = (header.descriptor.id, header.replica_id);
             let Some((_, log)) = self.replicas.get_mut(&key) else { continue };
             let archive = EntryArchive { base_index: applied.entry.index, last_index: log.get_base().index };
-            if header.is_installing || !archive.is_empty() {
+            if header.is_incomplete || !archive.is_empty() {
                 // The tail may have skipped entries before the applied one, also since the log's checkpoint.
                 let last_index = archive.last_index.max(applied.entry.index);
                 self.archives.insert(key, EntryArchive::load_bounds(engine, key, last_index)?);
             }
-            if header.is_installing && log.contains_entry(applied.entry) {
+            if header.is_incomplete && log.contains_entry(applied.entry) {
                 log.truncate_prefix(applied.entry.index);
             }
             if archive.is_empty() {
@@ -228,7 +228,7 @@ impl LogReplay {
                     *log = restored;
                 }
                 // Peers and the children of splits may rely on this replica's completeness, so the entries are its log.
-                Err(StorageError::DamagedRows(block)) if !header.is_installing => {
+                Err(StorageError::DamagedRows(block)) if !header.is_incomplete => {
                     let message = format!("cannot read the archived entries of shard {} in {block}", key.0);
                     return Err(io::Error::new(io::ErrorKind::InvalidData, message).into());
                 }

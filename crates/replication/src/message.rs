@@ -180,7 +180,7 @@ pub(crate) struct RaftMessage {
     /// From a leader: the receiver is catching up, and no commit waits for it.
     pub is_paced: bool,
     /// From a follower: it lacks rows.
-    pub is_installing: bool,
+    pub is_incomplete: bool,
 }
 
 impl RaftMessage {

@@ -31,9 +31,10 @@ pub(crate) struct ReplicaHeader {
     pub membership: Membership,
     /// The entries that have split this shard, in order.
     pub split_entries: Vec<EntryId>,
-    /// Set while the replica waits for a snapshot, and its rows need not be those of its applied entry. It then
-    /// votes, but neither campaigns, appends nor applies.
-    pub is_installing: bool,
+    /// Set while the replica waits for a snapshot, and its rows need not be those of its applied entry. A running
+    /// replica reads its `DataState` instead, whose transitions maintain this.
+    #[serde(rename = "is_installing")]
+    pub is_incomplete: bool,
 }
 
 /// Changes with every entry.
@@ -155,7 +156,7 @@ pub fn create_initial_replicas<'a>(
             descriptor: descriptor.clone(),
             membership,
             split_entries: Vec::new(),
-            is_installing: false,
+            is_incomplete: false,
         }
         .put_row(&mut builder);
         AppliedState { entry: INITIAL_ENTRY, machine_state: Bytes::new() }

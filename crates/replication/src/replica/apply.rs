@@ -17,7 +17,7 @@ impl Replica {
         context: &mut ReplicaContext,
         entries: Vec<LogEntry>,
     ) -> StorageResult<usize> {
-        if entries.is_empty() || self.header.is_installing {
+        if entries.is_empty() || !self.data.is_complete() {
             return Ok(0);
         }
         let mut proposal_count = 0;

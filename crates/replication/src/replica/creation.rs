@@ -77,7 +77,7 @@ impl Replica {
         {
             return Ok(None);
         }
-        let header = ReplicaHeader { replica_id, is_installing: true, ..source.clone() };
+        let header = ReplicaHeader { replica_id, is_incomplete: true, ..source.clone() };
         let applied = AppliedState::default();
         if !claim_empty_range(context, &header, &applied, is_new_shard, previous_origin)? {
             return Ok(None);

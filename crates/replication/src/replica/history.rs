@@ -1,25 +1,28 @@
-//! Maintains the replica's [`ChangeHistory`].
+//! Maintains the replica's [`ChangeHistory`](crate::change_history::ChangeHistory).
 
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::Replica;
+use super::data_state::DataState;
 use crate::ReplicaContext;
-use crate::change_history::{ChangeHistory, RowState};
+use crate::change_history::RowState;
 use crate::range_claims::RowOrigin;
 
 impl Replica {
     /// Returns `None` if the replica has no rows.
     pub(super) fn find_row_state(&self) -> Option<RowState> {
-        match self.header.is_installing {
-            true => self.history.suspended_state,
-            false => Some(RowState { shard_id: self.get_shard_id(), entry: self.applied.entry }),
+        match self.data.get_state() {
+            DataState::Complete => {
+                Some(RowState { shard_id: self.get_shard_id(), entry: self.applied.entry })
+            }
+            _ => self.history.suspended_state,
         }
     }
 
     /// Returns a machine state that is at least as new as the replica's rows, if it has any.
     pub(super) fn find_row_machine_state(&self) -> Option<bytes::Bytes> {
         let machine_state = &self.applied.machine_state;
-        (self.find_row_state().is_some() && !machine_state.is_empty() && !self.is_installation_running())
+        (self.find_row_state().is_some() && !machine_state.is_empty() && !self.data.is_installing())
             .then(|| machine_state.clone())
     }
 
@@ -32,20 +35,13 @@ impl Replica {
     /// Requires that all applied entries are written. Returns whether any is new since the previous mark.
     pub(super) fn mark_applied_entry(&mut self, context: &ReplicaContext) -> bool {
         let state = RowState { shard_id: self.get_shard_id(), entry: self.applied.entry };
-        !self.header.is_installing && self.history.add_mark(state, context.engine.get_change_sequence())
-    }
-
-    /// Stops applying entries until a snapshot is installed, and records the state of the rows, which it will
-    /// build on. The caller writes the header and the history in one batch.
-    pub(super) fn suspend_rows(&mut self) {
-        self.history = ChangeHistory::new(self.header.replica_id, self.find_row_state());
-        self.header.is_installing = true;
+        self.data.is_complete() && self.history.add_mark(state, context.engine.get_change_sequence())
     }
 
     /// Call about once per second, which bounds the excess of a snapshot. Returns the first change sequence that
     /// another replica may need.
     pub fn update_history(&mut self, context: &ReplicaContext) -> StorageResult<Option<u64>> {
-        if self.header.is_installing {
+        if !self.data.is_complete() {
             return Ok(None);
         }
         self.discard_obsolete_staging(context);

@@ -23,7 +23,7 @@ impl Replica {
             "the leader's state of shard {shard_id} does not match role {role:?} in term {term}"
         );
         self.election.assert_invariants(role, term);
-        self.tail.assert_invariants(self.header.is_installing, term);
+        self.assert_data_invariants();
         if let Some(leadership) = &self.leadership {
             self.assert_leader_invariants(leadership);
         }
@@ -32,7 +32,7 @@ impl Replica {
     fn assert_leader_invariants(&self, leadership: &Leadership) {
         let (header, raft) = (&self.header, &self.raft);
         leadership.assert_term(raft.get_term());
-        assert!(raft.is_voter() && !header.is_installing, "the leader is not a complete voter: {header:?}");
+        assert!(raft.is_voter() && self.data.is_complete(), "the leader is not a complete voter: {header:?}");
         assert_eq!(
             leadership.followers.len() + 1,
             header.membership.members.len(),

@@ -6,6 +6,7 @@ mod apply;
 mod catch_up;
 mod confirmation;
 mod creation;
+mod data_state;
 mod election;
 mod fence;
 mod flow_control;
@@ -48,6 +49,7 @@ use zonemeta_storage::{RowStaging, StorageResult};
 
 pub use self::confirmation::{ConfirmationRound, RoundStatus};
 use self::creation::HeaderState;
+use self::data_state::ReplicaData;
 use self::election::Election;
 pub(crate) use self::election::{Binding, find_granted_epoch};
 pub(crate) use self::flow_control::MAX_FOLLOWER_WRITE_PRESSURE;
@@ -102,6 +104,7 @@ enum JobResult {
 pub struct Replica {
     header: ReplicaHeader,
     header_state: HeaderState,
+    data: ReplicaData,
     applied: AppliedState,
     /// The machine state in `applied` is at least as old as this instant.
     state_received_at: MonotonicTime,
@@ -144,6 +147,7 @@ impl Replica {
         let raft = RaftNode::new(header.replica_id, &header.membership, applied.entry.index, vote_state, log);
         let logged_commit_index = raft.get_commit_index();
         let mut replica = Replica {
+            data: ReplicaData::new(&header),
             header,
             header_state: HeaderState::Durable,
             applied,
@@ -286,7 +290,7 @@ impl Replica {
             Kind::TimeoutNow => self.handle_transfer_order(context, from, message),
             Kind::AppendResponse | Kind::HeartbeatResponse => {
                 self.record_binding(context, from, &message);
-                self.record_follower_rows(from, !message.is_installing);
+                self.record_follower_rows(from, !message.is_incomplete);
                 self.raft.learn_commit_index(&message);
                 self.step_raft(context, from, message);
             }
@@ -311,7 +315,7 @@ impl Replica {
         if !self.has_capacity_for_entries(context, &message) {
             return;
         }
-        if self.header.is_installing {
+        if !self.data.is_complete() {
             self.send_body(context, from, Body::RequestSnapshot);
         }
         if !self.accepts_entries(context, &message) {

@@ -55,15 +55,15 @@ impl Replica {
             }
             proposal_count += self.apply_entries(context, ready.committed_entries)?;
         }
-        if self.header.is_installing || !self.archive.is_empty() {
+        let is_complete = self.data.is_complete();
+        if !is_complete || !self.archive.is_empty() {
             let (key, log) = (self.get_key(), self.raft.get_stored_log());
             let released_index =
                 self.find_skipped_archive().map_or(self.applied.entry.index, |skipped| skipped.base_index);
             // A complete replica adds no entry.
-            let last_index =
-                if self.header.is_installing { self.raft.get_commit_index() } else { released_index };
+            let last_index = if is_complete { released_index } else { self.raft.get_commit_index() };
             self.archive.update_rows(context, key, log, released_index, last_index)?;
-            if !self.header.is_installing && self.archive.is_empty() {
+            if is_complete && self.archive.is_empty() {
                 // Until the applied entries are flushed, a start fails if it cannot read the archive.
                 let job = context.flush.create_job(JobOutput(JobResult::AppliedTailFlushed));
                 context.jobs.push((key.0, key.1, job));
@@ -113,7 +113,7 @@ impl Replica {
     pub(super) fn log_idle_commit_index(&mut self, context: &mut ReplicaContext) {
         let commit_index = self.raft.get_commit_index();
         let is_idle = commit_index == self.raft.get_last_index() && !self.raft.has_ready();
-        if commit_index > self.logged_commit_index && is_idle && !self.header.is_installing {
+        if commit_index > self.logged_commit_index && is_idle && self.data.is_complete() {
             self.logged_commit_index = commit_index;
             self.write_vote_state(context);
         }
@@ -158,7 +158,7 @@ impl Replica {
         for (to, mut message) in messages {
             message.bound_epoch = self.election.find_bound_epoch(to, message.term);
             message.replicated_index = self.replicated_index;
-            message.is_installing = self.header.is_installing;
+            message.is_incomplete = !self.data.is_complete();
             self.send_raft_message(context, to, message);
         }
     }

@@ -56,12 +56,12 @@ impl Replica {
         ReplicaInspection {
             replica_id: self.header.replica_id.0,
             descriptor: self.header.descriptor.clone(),
-            is_complete: !self.header.is_installing,
+            is_complete: self.data.is_complete(),
             is_serving: self.is_serving(context, context.now.monotonic),
             last_entry: self.raft.get_log_end(),
             log_base_index: self.raft.get_log_base().index,
             commit_index: self.raft.get_commit_index(),
-            is_replacing_rows: self.is_installation_running(),
+            is_replacing_rows: self.data.is_installing(),
             voter_halves: [Role::Incoming, Role::Outgoing].map(list_voters),
             standby_rules: standby_rules.collect(),
             catalog_version: 0,
@@ -210,13 +210,12 @@ impl Replica {
             _ if !is_valid || has_damaged_rows => None,
             Some(replica) => {
                 let own_range = &replica.header.descriptor.range;
-                let is_usable = replica.header.is_installing
+                let is_usable = !replica.data.is_complete()
                     && replica.header.descriptor.generation <= *generation
                     && own_range.start == range.start
                     && own_range.end >= range.end;
                 let machine_state = if order.is_empty {
-                    let has_rows =
-                        !replica.applied.machine_state.is_empty() || replica.is_installation_running();
+                    let has_rows = !replica.applied.machine_state.is_empty() || replica.data.is_installing();
                     (!has_rows).then(Bytes::new)
                 } else {
                     replica.find_row_machine_state()
@@ -314,5 +313,5 @@ fn build_recovered_header(
         extra_copy: None,
         ..previous.clone()
     };
-    ReplicaHeader { replica_id, descriptor, membership, split_entries: Vec::new(), is_installing: false }
+    ReplicaHeader { replica_id, descriptor, membership, split_entries: Vec::new(), is_incomplete: false }
 }

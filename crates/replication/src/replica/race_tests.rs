@@ -109,11 +109,11 @@ fn commit_no_replaced_entry_when_an_installation_finishes() {
     replica.advance(&mut context).unwrap();
     let offer = build_offer(&replica, 10);
     assert!(send_offer(&mut replica, &mut context, offer));
-    replica.snapshot_receiver.as_mut().unwrap().is_installing = true;
+    replica.begin_installation();
     // A later leader replaces and commits the entry, in the round in which the installation finishes.
     assert!(replica.raft.copy_entries(start, &build_entries(&[4]), 11));
     replica.finish_installation(&mut context);
-    assert!(!replica.header.is_installing);
+    assert!(replica.data.is_complete());
     assert_ne!(replica.raft.find_entry_term(replica.raft.get_commit_index()), Some(3));
 }
 
@@ -141,7 +141,7 @@ fn refuse_a_snapshot_older_than_the_last_checkpoint() {
     assert!(replica.raft.commit_known_entry(EntryId { index: 10, term: 2 }));
     replica.advance(&mut context).unwrap();
     // It erases its rows. Its memory retains the entries from 2 on, but its checkpoints only those after 10.
-    replica.header.is_installing = true;
+    replica.discard_rows();
     for (index, is_accepted) in [(9, false), (10, true)] {
         let offer = build_offer(&replica, index);
         assert_eq!(send_offer(&mut replica, &mut context, offer), is_accepted, "index {index}");

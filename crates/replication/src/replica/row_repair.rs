@@ -161,7 +161,7 @@ impl Replica {
         let list_damaged_parts = |spans: &[KeySpan]| -> Vec<KeySpan> {
             let intersect =
                 |span| damaged_spans.iter().filter_map(move |damaged| intersect_spans(damaged, span));
-            spans.iter().filter(|_| !self.header.is_installing).flat_map(intersect).collect()
+            spans.iter().filter(|_| self.data.is_complete()).flat_map(intersect).collect()
         };
         let own_span = row_keys::build_shard_span(row_keys::REPLICA_FAMILY, self.get_shard_id());
         let own_part_count = list_damaged_parts(std::slice::from_ref(&own_span)).len();
@@ -278,7 +278,7 @@ impl Replica {
         if let Some((peer, request)) = self
             .row_repair
             .peer_request
-            .take_if(|(_, request)| request.min_index <= applied_index || self.header.is_installing)
+            .take_if(|(_, request)| request.min_index <= applied_index || !self.data.is_complete())
         {
             self.answer_row_request(context, peer, request.span);
         }
@@ -293,7 +293,7 @@ impl Replica {
     /// A split or a snapshot may have taken the span since it was requested.
     fn has_complete_span(&self, span: &KeySpan) -> bool {
         let contains_span = |(start, end): &KeySpan| *start <= span.0 && span.0 < span.1 && span.1 <= *end;
-        !self.header.is_installing && row_keys::list_spans(&self.header.descriptor).iter().any(contains_span)
+        self.data.is_complete() && row_keys::list_spans(&self.header.descriptor).iter().any(contains_span)
     }
 
     /// Sends the first part of `span` that is intact on this node.

@@ -50,7 +50,7 @@ impl Replica {
                 origin.clone(),
                 &mut builder,
             );
-            let header = ReplicaHeader { replica_id, is_installing: true, ..child.clone() };
+            let header = ReplicaHeader { replica_id, is_incomplete: true, ..child.clone() };
             let applied =
                 AppliedState { machine_state: self.applied.machine_state.clone(), ..Default::default() };
             header.put_row(&mut builder);

@@ -32,7 +32,7 @@ impl Replica {
                 receiver.send_acceptance(context, offer.sent_count);
                 return Ok(());
             }
-            Some(receiver) if receiver.is_installing => return Ok(()),
+            Some(_) if self.data.is_installing() => return Ok(()),
             _ => {}
         }
         if offer.sent_count > 0 || offer.term != self.raft.get_term() || !self.needs_snapshot(&offer) {
@@ -58,7 +58,7 @@ impl Replica {
     }
 
     pub(super) fn needs_snapshot(&self, offer: &SnapshotOffer) -> bool {
-        if self.header.is_installing {
+        if !self.data.is_complete() {
             // The log on disk no longer has the entries that would follow an older snapshot.
             return offer.applied.entry.index >= self.get_stored_applied_state().entry.index;
         }
@@ -154,15 +154,9 @@ impl Replica {
         };
         receiver.handle_chunks_staged(context, staging);
         if let Some(staging) = receiver.staging.take_if(|_| receiver.remaining_bytes.is_none()) {
-            receiver.is_installing = true;
             self.start_installation(context, &receiver.offer, staging);
         }
         self.snapshot_receiver = Some(receiver);
-    }
-
-    /// Whether a job is replacing the replica's rows, its own included. Nothing else may write them meanwhile.
-    pub fn is_installation_running(&self) -> bool {
-        self.snapshot_receiver.as_ref().is_some_and(|receiver| receiver.is_installing)
     }
 
     fn start_installation(
@@ -171,7 +165,7 @@ impl Replica {
         offer: &SnapshotOffer,
         staging: Box<dyn RowStaging>,
     ) {
-        self.suspend_rows();
+        self.begin_installation();
         let (shard_id, replica_id) = (self.get_shard_id(), self.header.replica_id);
         let mut builder = WriteBatchBuilder::default();
         build_header(replica_id, offer).put_row(&mut builder);
@@ -186,7 +180,7 @@ impl Replica {
     /// The snapshot is durable, so the replica may now claim its entries. It keeps its vote and its
     /// binding, and any acknowledged entries that follow the snapshot.
     pub(super) fn finish_installation(&mut self, context: &mut ReplicaContext) {
-        let Some(receiver) = self.snapshot_receiver.take_if(|receiver| receiver.is_installing) else {
+        let Some(receiver) = self.snapshot_receiver.take_if(|_| self.data.is_installing()) else {
             return;
         };
         let end_message =
@@ -194,13 +188,14 @@ impl Replica {
         let (offer, shard_id) = (receiver.offer, self.get_shard_id().0);
         tracing::debug!(shard_id, log_index = offer.applied.entry.index, "installed a snapshot");
         let header = build_header(self.header.replica_id, &offer);
+        let data = self.data.finish_installation(&header);
         let (vote_state, log) = self.raft.take_stored_state();
         let recovered = ReplayedReplica {
             archive: self.archive,
             ..ReplayedReplica::new(header, offer.applied, vote_state, log)
         };
         let election = std::mem::take(&mut self.election);
-        *self = Replica { tail: self.end_tail(), election, ..Replica::new(context, recovered) };
+        *self = Replica { data, election, ..Replica::new(context, recovered) };
         context.send_message(end_message);
     }
 }

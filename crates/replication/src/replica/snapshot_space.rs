@@ -16,7 +16,6 @@ use super::Replica;
 use super::creation::claim_empty_range;
 use super::snapshot_staging::SnapshotReceiver;
 use crate::ReplicaContext;
-use crate::change_history::ChangeHistory;
 use crate::snapshot::{SnapshotOffer, WINDOW_CHUNK_COUNT};
 
 /// Doubles with each failure, while two other voters are live.
@@ -125,8 +124,7 @@ impl Replica {
                     "erasing outdated rows to make room for a full copy"
                 );
                 self.snapshot_failures.has_measured_fit = false;
-                (self.header.is_installing, self.history) =
-                    (true, ChangeHistory::new(self.header.replica_id, None));
+                self.discard_rows();
                 claim_empty_range(context, &self.header, self.get_stored_applied_state(), false, None)?;
             }
         } else if self

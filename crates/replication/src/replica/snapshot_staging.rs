@@ -41,7 +41,6 @@ pub(super) struct SnapshotReceiver {
     pub session_id: u64,
     /// Absent while a job uses it.
     pub staging: Option<Box<dyn RowStaging>>,
-    pub is_installing: bool,
     /// Whether the remaining chunks are only counted. `staging` then stays absent, so nothing is installed.
     pub is_measuring: bool,
     /// Whether no chunk so far builds on earlier rows. `None` before the first.
@@ -80,7 +79,6 @@ impl SnapshotReceiver {
             offer,
             session_id,
             staging: Some(staging),
-            is_installing: false,
             is_measuring: false,
             is_full_copy: None,
             last_spare_bytes: None,

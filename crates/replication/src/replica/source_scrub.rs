@@ -78,7 +78,7 @@ impl Replica {
     ) {
         let (descriptor, damaged_spans) = (&self.header.descriptor, context.engine.list_damaged_spans());
         let is_damaged = |span| damaged_spans.iter().any(|damaged| intersect_spans(damaged, span).is_some());
-        if self.header.is_installing
+        if !self.data.is_complete()
             || descriptor.range.end < *range_end
             || row_keys::list_spans(descriptor).iter().any(is_damaged)
         {

@@ -50,10 +50,10 @@ impl ChildReplica {
     /// The parent's leader campaigns at once. The child has no leader to disturb, so it needs no pre-vote.
     pub fn start_replica(self, context: &mut ReplicaContext) -> Replica {
         let mut replica = Replica::new(context, self.recovered);
-        if replica.header.is_installing {
+        if !replica.data.is_complete() {
             replica.header_state = HeaderState::Unflushed;
         }
-        if self.is_parent_leader && replica.raft.is_voter() && replica.is_current(context) {
+        if self.is_parent_leader && replica.raft.is_voter() && replica.can_lead(context) {
             replica.raft.start_election();
             replica.delay_campaign(context);
         }
@@ -179,6 +179,6 @@ impl Replica {
     /// next [`Replica::advance`] then applies it, if it is synced.
     pub(super) fn commit_known_splits(&mut self, split_entries: &[EntryId]) -> bool {
         let unapplied = split_entries.iter().filter(|entry| entry.index > self.applied.entry.index);
-        !self.header.is_installing && unapplied.rev().any(|&entry| self.raft.commit_known_entry(entry))
+        self.data.is_complete() && unapplied.rev().any(|&entry| self.raft.commit_known_entry(entry))
     }
 }

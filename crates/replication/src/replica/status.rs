@@ -197,7 +197,7 @@ impl Replica {
     /// Whether this replica has its rows and votes in both halves of its configuration.
     pub fn is_voter(&self) -> bool {
         let member = self.header.membership.find_member(self.header.replica_id);
-        !self.header.is_installing
+        self.data.is_complete()
             && member.is_some_and(|member| self.header.membership.get_confirmed_role(member) == Role::Voter)
     }
 

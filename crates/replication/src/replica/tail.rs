@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{MonotonicTime, NodeId};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
+use super::data_state::DataState;
 use super::leadership::Follower;
 use super::tail_handoff::TailEntries;
 use super::{JobOutput, JobResult, Replica};
@@ -66,27 +67,14 @@ pub(crate) enum TailMessage {
     },
 }
 
+/// What a replica must know to grant a tail, and the timer of grants and handoffs.
 #[derive(Default)]
 pub(super) struct Tail {
     /// The latest term in which each other voter was seen with all its rows.
     complete_terms: BTreeMap<ReplicaId, u64>,
     /// The latest leader that has sent this replica an append or a heartbeat, with its term.
     followed_leader: Option<(ReplicaId, u64)>,
-    /// The term whose leader may append to this replica although it is installing.
-    accepted_term: Option<u64>,
-    /// The state at which the log starts, once the engine has flushed it.
-    unflushed_start: Option<AppliedState>,
     pub send_at: MonotonicTime,
-}
-
-impl Tail {
-    pub fn assert_invariants(&self, is_installing: bool, term: u64) {
-        let accepted_term = self.accepted_term;
-        assert!(
-            accepted_term.is_none_or(|accepted_term| is_installing && accepted_term <= term),
-            "accepted_term is {accepted_term:?} in term {term}, and is_installing is {is_installing}"
-        );
-    }
 }
 
 /// A leader's record of a follower's tail, until that follower is complete.
@@ -132,10 +120,10 @@ impl Replica {
                 self.raft.commit_known_entry(committed);
                 self.share_tail(context)
             }
-            TailMessage::Entries(entries) if self.header.is_installing => {
-                self.learn_tail_commit(context, from, entries)
-            }
-            TailMessage::Entries(entries) => self.handle_tail_entries(context, from, entries),
+            TailMessage::Entries(entries) => match self.data.get_state() {
+                DataState::Complete => self.handle_tail_entries(context, from, entries),
+                _ => self.learn_tail_commit(context, from, entries),
+            },
             TailMessage::Request { last_entry, matched_index } => {
                 self.handle_tail_request(context, from, last_entry, matched_index)
             }
@@ -152,7 +140,7 @@ impl Replica {
         };
         match self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(from)) {
             Some(follower) if held_index.is_some() && message.term == self.raft.get_term() => {
-                if message.is_installing
+                if message.is_incomplete
                     || follower.tail_grant.is_some_and(|grant| held_index < Some(grant.index))
                 {
                     return;
@@ -314,12 +302,12 @@ impl Replica {
         committed: EntryId,
     ) -> bool {
         self.handle_leader_message(context, leader, RaftMessage { term, ..RaftMessage::default() });
-        if term != self.raft.get_term() || self.tail.unflushed_start.is_some() {
+        if term != self.raft.get_term() || self.data.find_unflushed_tail_start().is_some() {
             return true;
         }
         let has_entry = self.raft.has_reached_entry(committed);
         if has_entry {
-            self.tail.accepted_term = self.header.is_installing.then_some(term);
+            self.data.accept_tail(term);
             self.send_tail_message(context, leader, TailMessage::Acceptance { term, index: committed.index });
         }
         has_entry
@@ -332,7 +320,7 @@ impl Replica {
         offer: SnapshotOffer,
     ) -> StorageResult<()> {
         if self.continue_tail(context, leader, offer.term, offer.applied.entry)
-            || self.is_installation_running()
+            || self.data.is_installing()
             || self.commit_offered_entries(&offer)
             || offer.header.descriptor.range.end > self.header.descriptor.range.end
         {
@@ -347,8 +335,9 @@ impl Replica {
         if offer.header.descriptor.range.end < self.header.descriptor.range.end {
             self.skip_splits(context, &offer)?;
         }
-        self.suspend_rows();
-        self.header = ReplicaHeader { replica_id, is_installing: true, ..offer.header };
+        let output =
+            JobOutput(JobResult::TailStartFlushed { leader: offer.header.replica_id, term: offer.term });
+        self.begin_tail_flush(offer.header, offer.applied.clone());
         // The next snapshot continues from the chunks that this one has staged.
         self.snapshot_receiver
             .take_if(|receiver| receiver.offer.applied.entry.index < offer.applied.entry.index);
@@ -357,18 +346,14 @@ impl Replica {
         self.history.put_row(shard_id, &mut builder);
         let header_batch = self.publish_header(context);
         context.engine.write(&[header_batch, builder.take_batch()])?;
-        (self.tail.accepted_term, self.tail.unflushed_start) = (None, Some(offer.applied));
-        let output =
-            JobOutput(JobResult::TailStartFlushed { leader: offer.header.replica_id, term: offer.term });
         let job = context.flush.create_job(output);
         context.jobs.push((shard_id, replica_id, job));
         Ok(())
     }
 
     pub(super) fn start_tail(&mut self, context: &mut ReplicaContext, leader: ReplicaId, term: u64) {
-        let applied = self.tail.unflushed_start.take().expect("one flush runs at a time");
-        if !self.header.is_installing
-            || self.is_installation_running()
+        let applied = self.data.finish_tail_flush();
+        if self.data.get_state() != DataState::AwaitingSnapshot
             || self.applied.entry.index >= applied.entry.index
         {
             return;
@@ -376,6 +361,7 @@ impl Replica {
         let index = applied.entry.index;
         tracing::debug!(shard_id = self.get_shard_id().0, log_index = index, "started a tail");
         context.tail_count += 1;
+        self.data.accept_tail(term);
         let vote_state = self.raft.get_vote_state();
         let recovered = ReplayedReplica::new(self.header.clone(), applied, vote_state, LogStore::default());
         *self = Replica {
@@ -383,7 +369,7 @@ impl Replica {
             archive: self.archive,
             election: std::mem::take(&mut self.election),
             snapshot_receiver: self.snapshot_receiver.take(),
-            tail: Tail { accepted_term: Some(term), ..Tail::default() },
+            data: self.data.clone(),
             ..Replica::new(context, recovered)
         };
         self.send_tail_message(context, leader, TailMessage::Acceptance { term, index });
@@ -393,11 +379,10 @@ impl Replica {
     /// for a handoff. The replica then needs a later snapshot, which continues from the staged chunks.
     pub fn skip_archived_entries(&mut self, context: &mut ReplicaContext) -> StorageResult<()> {
         let index = self.archive.last_index;
-        if !self.header.is_installing
+        if matches!(self.data.get_state(), DataState::Complete | DataState::Installing { .. })
+            || self.data.find_unflushed_tail_start().is_some()
             || self.archive.is_empty()
             || index <= self.applied.entry.index
-            || self.is_installation_running()
-            || self.tail.unflushed_start.is_some()
         {
             return Ok(());
         }
@@ -429,34 +414,30 @@ impl Replica {
                 .take_if(|receiver| receiver.offer.applied.entry.index >= index),
             snapshot_failures: std::mem::take(&mut self.snapshot_failures),
             tail: std::mem::take(&mut self.tail),
+            data: self.data.clone(),
             ..Replica::new(context, recovered)
         };
         Ok(())
     }
 
-    /// Returns the state for the replica that an installed snapshot makes of this one.
-    pub(super) fn end_tail(&mut self) -> Tail {
-        Tail { unflushed_start: self.tail.unflushed_start.take(), ..Tail::default() }
-    }
-
     /// Whether the header's membership is the one as of the applied entry.
     pub(super) fn is_header_applied(&self) -> bool {
-        self.tail.unflushed_start.is_none() || !self.header.is_installing
+        self.data.is_complete() || self.data.find_unflushed_tail_start().is_none()
     }
 
     /// Returns the value of the replica's applied row. A rewrite must not undo the start of a tail.
     pub(super) fn get_stored_applied_state(&self) -> &AppliedState {
-        let start = self.tail.unflushed_start.as_ref();
+        let start = self.data.find_unflushed_tail_start();
         start.filter(|start| start.entry.index > self.applied.entry.index).unwrap_or(&self.applied)
     }
 
     /// Whether this replica takes `message` from a leader as any follower does.
     pub(super) fn accepts_entries(&self, context: &ReplicaContext, message: &RaftMessage) -> bool {
-        !self.header.is_installing || self.tail.accepted_term == Some(message.term) && !context.are_tails_full
+        self.data.is_complete() || self.data.find_tail_term() == Some(message.term) && !context.are_tails_full
     }
 
     /// Returns the memory of the entries that wait for the replica's rows.
     pub fn get_tail_size_bytes(&self) -> usize {
-        if self.header.is_installing { self.get_log_size_bytes() } else { 0 }
+        if self.data.is_complete() { 0 } else { self.get_log_size_bytes() }
     }
 }

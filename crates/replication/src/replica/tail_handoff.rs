@@ -95,9 +95,7 @@ impl Replica {
     /// Announces the end of an unelectable replica's log while it has no leader. A voter that lacks that entry may not
     /// be current, and then sends no pre-vote to answer. Returns whether it announces.
     pub(super) fn tick_tail_handoff(&mut self, context: &mut ReplicaContext) -> bool {
-        if !self.header.is_installing
-            || self.leadership.is_some()
-            || self.election.get_bound_leader().is_some()
+        if self.data.is_complete() || self.leadership.is_some() || self.election.get_bound_leader().is_some()
         {
             return false;
         }
@@ -132,7 +130,7 @@ impl Replica {
     }
 
     pub(super) fn announce_tail(&self, context: &mut ReplicaContext, to: ReplicaId) {
-        if self.header.is_installing {
+        if !self.data.is_complete() {
             self.send_body(context, to, self.get_tail_source().build_announcement());
         }
     }
@@ -156,7 +154,7 @@ impl Replica {
     /// copy outside the leader's zone, and a read error can pass, so it stays until a snapshot or a later tail replaces it.
     pub(super) fn find_skipped_archive(&self) -> Option<EntryArchive> {
         let skipped = EntryArchive { last_index: self.raft.get_log_base().index, ..self.archive };
-        (self.header.is_installing && !skipped.is_empty() && skipped.last_index <= self.archive.last_index)
+        (!self.data.is_complete() && !skipped.is_empty() && skipped.last_index <= self.archive.last_index)
             .then_some(skipped)
     }
 
@@ -164,6 +162,7 @@ impl Replica {
         TailSource { log: self.raft.get_stored_log(), vote_state: self.raft.get_stored_vote_state() }
     }
 
+    /// Requires a complete replica.
     pub(super) fn handle_tail_entries(
         &mut self,
         context: &mut ReplicaContext,
@@ -174,7 +173,6 @@ impl Replica {
         let is_duplicate = !tail.entries.is_empty()
             && tail.previous.index + tail.entries.len() as u64 <= self.raft.get_commit_index();
         if self.leadership.is_some()
-            || self.header.is_installing
             || tail.log_end <= self.raft.get_log_end()
             || is_duplicate
             || context.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE

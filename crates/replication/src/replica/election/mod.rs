@@ -223,6 +223,11 @@ impl Replica {
         }
     }
 
+    /// Whether this replica has its rows, and every entry that a rollback of its disk can have erased.
+    pub(super) fn can_lead(&self, context: &ReplicaContext) -> bool {
+        self.data.is_complete() && self.is_current(context)
+    }
+
     pub(super) fn handle_transfer_order(
         &mut self,
         context: &mut ReplicaContext,
@@ -230,7 +235,7 @@ impl Replica {
         message: RaftMessage,
     ) {
         // A candidate votes for its own log, and the order may rest on an acknowledgement that a rollback has erased.
-        if message.term == self.raft.get_term() && !self.header.is_installing && self.is_current(context) {
+        if message.term == self.raft.get_term() && self.can_lead(context) {
             self.election.end_binding();
             self.election.transfer_term = Some(message.term + 1);
             self.step_raft(context, from, message);
@@ -260,8 +265,7 @@ impl Replica {
     }
 
     fn start_campaign(&mut self, context: &mut ReplicaContext) {
-        let is_eligible = self.raft.is_voter() && !self.header.is_installing && self.is_current(context);
-        if !is_eligible || !self.has_live_quorum(context) {
+        if !self.raft.is_voter() || !self.can_lead(context) || !self.has_live_quorum(context) {
             return self.election.cancel_campaign();
         }
         let mut count = self.count_campaigns();
