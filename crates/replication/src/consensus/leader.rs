@@ -11,7 +11,7 @@ use crate::message::{Kind, RaftMessage};
 
 /// What a leader knows about a follower's log.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct FollowerProgress {
+pub(crate) struct LogProgress {
     pub matched_index: u64,
     /// The first entry that has not been sent.
     pub next_index: u64,
@@ -50,8 +50,8 @@ impl RaftNode {
         self.get_last_index()
     }
 
-    pub fn find_progress(&self, id: ReplicaId) -> Option<FollowerProgress> {
-        self.node.raft.prs().get(id.0).map(|progress| FollowerProgress {
+    pub fn find_progress(&self, id: ReplicaId) -> Option<LogProgress> {
+        self.node.raft.prs().get(id.0).map(|progress| LogProgress {
             matched_index: progress.matched,
             next_index: progress.next_idx,
             commit_index: progress.committed_index,
@@ -59,7 +59,7 @@ impl RaftNode {
         })
     }
 
-    pub fn get_progress(&self, id: ReplicaId) -> FollowerProgress {
+    pub fn get_progress(&self, id: ReplicaId) -> LogProgress {
         self.find_progress(id).unwrap_or_else(|| panic!("{id:?} is not a member"))
     }
 

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use raft::{Config, RaftState, RawNode, StateRole};
 
-pub(crate) use self::leader::FollowerProgress;
+pub(crate) use self::leader::LogProgress;
 pub(crate) use self::log::LogEntry;
 pub(crate) use self::ready::OutgoingMessage;
 use self::storage::RaftStorage;

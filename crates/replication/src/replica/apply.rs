@@ -5,6 +5,7 @@ use zonemeta_protocol::codec;
 use zonemeta_storage::{StorageResult, WriteBatch, WriteBatchBuilder};
 
 use super::Replica;
+use super::progress::RowEvidence;
 use crate::ReplicaContext;
 use crate::command::Command;
 use crate::consensus::LogEntry;
@@ -90,12 +91,8 @@ impl Replica {
             MembershipChange::ConfirmPromotion => {
                 self.complete_move();
                 // The voter's replica may not exist yet, and then sends no response.
-                if let Some(&voter) = self.find_rebuilding_voter()
-                    && let Some(leadership) = &mut self.leadership
-                    && let Some(follower) = leadership.find_follower_mut(voter.id)
-                {
-                    follower.has_had_rows.get_or_insert(false);
-                    follower.replaces_lost_disk = true;
+                if let Some(&voter) = self.find_rebuilding_voter() {
+                    self.record_row_evidence(voter.id, RowEvidence::Rebuilding);
                 }
                 self.header.membership.promotion.iter().map(|promotion| promotion.replaced).collect()
             }

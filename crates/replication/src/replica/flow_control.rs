@@ -34,13 +34,14 @@ impl ReplicaContext {
 
 impl Replica {
     /// Whether this replica leads, and admits writes that the disk of `peer` has no room for. Its voter drops them and
-    /// falls behind, as if it were down. That needs a current quorum of other voters whose repair is not blocked.
+    /// falls behind, as if it were down. That needs a quorum of other voters that have caught up, and
+    /// whose repair is not blocked.
     pub(super) fn is_disk_ignored(&self, context: &ReplicaContext, peer: &PeerView) -> bool {
         let is_blocked = |peer: &PeerView| peer.disk.fullness.is_repair_blocked();
         is_blocked(peer)
             && self.header.membership.find_voter_majority_value(|member| {
                 member.id == self.header.replica_id
-                    || self.is_follower_current(member)
+                    || self.get_follower_state(member.id).is_caught_up()
                         && Self::is_member_reliable(context, member)
                         && !Self::find_live_member(context, member).is_some_and(is_blocked)
             })

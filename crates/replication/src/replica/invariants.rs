@@ -40,7 +40,7 @@ impl Replica {
         );
         for follower in &leadership.followers {
             let progress = raft.get_progress(follower.member.id);
-            follower.catch_up.assert_invariants(progress, raft.get_commit_index(), raft.get_last_index());
+            follower.progress.assert_invariants(progress, raft.get_commit_index(), raft.get_last_index());
         }
     }
 }

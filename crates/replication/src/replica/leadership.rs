@@ -5,12 +5,11 @@ use std::time::Duration;
 use zonemeta_protocol::MonotonicTime;
 
 use super::Replica;
-use super::catch_up::{AcknowledgementLatency, CatchUp};
 use super::confirmation::Rounds;
+use super::progress::{FollowerProgress, RowEvidence};
 use super::standby_placement::StandbySearch;
 use super::standby_replication::StandbyProgress;
 use super::standby_timers::StandbyTimers;
-use super::tail::TailGrant;
 use super::transfer::TransferPhase;
 use crate::membership::Member;
 use crate::message::RaftMessage;
@@ -27,13 +26,7 @@ pub(super) struct Follower {
     pub confirmed_round: u64,
     /// The follower's matched index when the retransmission timer started, and that time.
     waiting_since: Option<(u64, MonotonicTime)>,
-    pub catch_up: CatchUp,
-    pub latency: AcknowledgementLatency,
-    pub tail_grant: Option<TailGrant>,
-    /// Whether the follower has had rows at any time in this term. `None` while that is unknown. Only for the status.
-    pub has_had_rows: Option<bool>,
-    /// Whether this leader has confirmed its promotion before its rebuild ended. Only for the status.
-    pub replaces_lost_disk: bool,
+    pub progress: FollowerProgress,
 }
 
 /// Returns when the member's promise not to vote ends, or `None` if it is not bound to its node's latest support.
@@ -49,6 +42,11 @@ pub(super) fn find_promise_expiry(
 impl Follower {
     pub fn find_promise_expiry(&self, context: &ReplicaContext) -> Option<MonotonicTime> {
         find_promise_expiry(context, self.member.id, self.bound_epoch)
+    }
+
+    /// Whether the follower has answered since its node's latest start or failure, which takes a complete rollback check.
+    pub fn is_bound(&self, context: &ReplicaContext) -> bool {
+        self.find_promise_expiry(context).is_some()
     }
 }
 
@@ -142,20 +140,17 @@ impl Replica {
         self.raft.find_progress(id).map_or(0, |progress| progress.matched_index)
     }
 
-    /// Whether only entries in flight separate the follower from the commit index.
-    pub(super) fn is_caught_up(&self, id: ReplicaId) -> bool {
-        let matched_index = self.get_matched_index(id);
-        let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(id));
-        follower.is_none_or(|follower| follower.tail_grant.is_none())
-            && matched_index >= self.raft.get_log_base().index
-            && (matched_index >= self.raft.get_commit_index()
-                || follower.is_some_and(|follower| follower.latency.is_expected()))
+    /// Returns `None` unless this replica leads.
+    pub(super) fn find_follower(&self, id: ReplicaId) -> Option<&Follower> {
+        self.leadership.as_ref()?.find_follower(id)
     }
 
-    /// Whether the follower has answered since its node's latest start or failure, which takes a complete rollback check.
-    pub(super) fn is_follower_bound(&self, context: &ReplicaContext, id: ReplicaId) -> bool {
-        let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(id));
-        follower.is_some_and(|follower| follower.find_promise_expiry(context).is_some())
+    pub(super) fn find_follower_mut(&mut self, id: ReplicaId) -> Option<&mut Follower> {
+        self.leadership.as_mut()?.find_follower_mut(id)
+    }
+
+    pub(super) fn iter_followers(&self) -> impl Iterator<Item = &Follower> {
+        self.leadership.iter().flat_map(|leadership| &leadership.followers)
     }
 
     /// Makes the followers match the membership.
@@ -174,22 +169,20 @@ impl Replica {
                     bound_epoch: None,
                     confirmed_round: 0,
                     waiting_since: None,
-                    catch_up: CatchUp::default(),
-                    latency: AcknowledgementLatency::default(),
-                    tail_grant: None,
-                    has_had_rows: None,
-                    replaces_lost_disk: false,
+                    progress: FollowerProgress::default(),
                 }),
             }
         }
         self.restart_replication(context);
     }
 
-    pub(super) fn record_follower_rows(&mut self, id: ReplicaId, has_rows: bool) {
-        if let Some(follower) =
-            self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id))
-        {
-            follower.has_had_rows = follower.has_had_rows.max(Some(has_rows));
+    pub(super) fn get_row_evidence(&self, id: ReplicaId) -> RowEvidence {
+        self.find_follower(id).map_or(RowEvidence::Unknown, |follower| follower.progress.get_row_evidence())
+    }
+
+    pub(super) fn record_row_evidence(&mut self, id: ReplicaId, evidence: RowEvidence) {
+        if let Some(follower) = self.find_follower_mut(id) {
+            follower.progress.add_row_evidence(evidence);
         }
     }
 
@@ -203,7 +196,7 @@ impl Replica {
         // A reordered response must not replace a binding to the latest epoch.
         if let Some(follower) = leadership.and_then(|leadership| leadership.find_follower_mut(from))
             && message.bound_epoch.is_some()
-            && follower.find_promise_expiry(context).is_none()
+            && !follower.is_bound(context)
         {
             follower.bound_epoch = message.bound_epoch;
         }
@@ -216,7 +209,7 @@ impl Replica {
         for follower in &leadership.followers {
             if Self::find_live_member(context, &follower.member).is_none() {
                 self.raft.stop_pipelining(follower.member.id);
-            } else if follower.find_promise_expiry(context).is_none() {
+            } else if !follower.is_bound(context) {
                 has_unbound_follower = true;
             }
         }
@@ -234,11 +227,11 @@ impl Replica {
         for follower in &mut leadership.followers {
             let progress = raft.get_progress(follower.member.id);
             let peer = Self::find_live_member(context, &follower.member);
-            follower.latency.update_sample(now, peer, progress.matched_index, raft.get_last_index());
+            follower.progress.update_latency(now, peer, progress.matched_index, raft.get_last_index());
             let is_behind = progress.matched_index < raft.get_last_index()
                 || progress.commit_index < raft.get_commit_index()
-                || follower.tail_grant.is_some()
-                || follower.find_promise_expiry(context).is_none();
+                || follower.progress.has_tail_grant()
+                || !follower.is_bound(context);
             if !is_behind || peer.is_none() {
                 follower.waiting_since = None;
                 continue;

@@ -3,7 +3,6 @@
 //! Call [`Replica::advance`] after any other method that takes `&mut self`.
 
 mod apply;
-mod catch_up;
 mod confirmation;
 mod creation;
 mod data_state;
@@ -15,12 +14,12 @@ mod invariants;
 mod leadership;
 mod persistence;
 mod preference;
+mod progress;
 mod quorum_recovery;
 #[cfg(test)]
 mod race_tests;
 mod reconfiguration;
 mod removal;
-mod repair_progress;
 mod replacement;
 mod rollback;
 mod row_repair;
@@ -55,6 +54,7 @@ pub(crate) use self::election::{Binding, find_granted_epoch};
 pub(crate) use self::flow_control::MAX_FOLLOWER_WRITE_PRESSURE;
 use self::leadership::Leadership;
 use self::persistence::UnsyncedReady;
+use self::progress::RowEvidence;
 use self::row_repair::RowRepair;
 pub(crate) use self::row_repair::{RowRequest, SpanRows};
 use self::snapshot_sender::ChunksRead;
@@ -290,7 +290,9 @@ impl Replica {
             Kind::TimeoutNow => self.handle_transfer_order(context, from, message),
             Kind::AppendResponse | Kind::HeartbeatResponse => {
                 self.record_binding(context, from, &message);
-                self.record_follower_rows(from, !message.is_incomplete);
+                let evidence =
+                    if message.is_incomplete { RowEvidence::Missing } else { RowEvidence::Present };
+                self.record_row_evidence(from, evidence);
                 self.raft.learn_commit_index(&message);
                 self.step_raft(context, from, message);
             }

@@ -206,9 +206,8 @@ impl Replica {
     }
 
     fn find_truncation_limit(&self) -> u64 {
-        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        followers
-            .filter_map(|follower| follower.catch_up.find_retained_index())
+        self.iter_followers()
+            .filter_map(|follower| follower.progress.find_retained_index())
             .chain(self.row_repair.find_retained_index())
             .fold(self.applied.entry.index, u64::min)
     }

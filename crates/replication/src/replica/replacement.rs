@@ -8,6 +8,7 @@
 use zonemeta_protocol::{DiskFullness, Feature, NodeId};
 
 use super::Replica;
+use super::progress::RowEvidence;
 use crate::ReplicaContext;
 use crate::command::Command;
 use crate::membership::{Member, MembershipChange, Role};
@@ -73,13 +74,13 @@ impl Replica {
         })
     }
 
-    /// Returns the voter that has replaced a lost disk, until it has caught up.
+    /// Returns the voter that has replaced a lost disk, until it is up to date. Only a leader can tell.
     pub(super) fn find_rebuilding_voter(&self) -> Option<&Member> {
         let membership = &self.header.membership;
         let id = membership.promotion?.promoted;
         let is_complete = membership.find_retained_move_source().is_some()
             || id == self.header.replica_id
-            || self.is_caught_up(id);
+            || self.get_follower_state(id).is_up_to_date();
         membership.find_member(id).filter(|_| !is_complete)
     }
 
@@ -107,7 +108,8 @@ impl Replica {
             voter.id != local_id
                 && is_staying
                 && (may_be_empty
-                    || self.is_caught_up(learner.id) && self.is_follower_bound(context, learner.id))
+                    || self.get_follower_state(learner.id).is_up_to_date()
+                        && self.find_follower(learner.id).is_some_and(|follower| follower.is_bound(context)))
                 && !self.must_standbys_leave_first(context, learner)
         });
         match promotion {
@@ -132,10 +134,9 @@ impl Replica {
 
     /// While commits rest on standbys, a learner can have the only other copy of the rows on which their entries build.
     fn may_hold_second_copy(&self, learner: &Member) -> bool {
-        let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(learner.id));
         self.header.membership.are_standbys_voting()
             && self.compute_released_index() < self.raft.get_reconfiguration_index()
-            && follower.is_none_or(|follower| follower.has_had_rows != Some(false))
+            && matches!(self.get_row_evidence(learner.id), RowEvidence::Unknown | RowEvidence::Present)
     }
 
     /// Returns `None` if the node's current disk is unknown, or has a replica already.
@@ -166,14 +167,16 @@ impl Replica {
     }
 
     /// Whether `voter` should not lead, because it is about to be removed. A leader stays until its replacement
-    /// has caught up, so that the snapshot is sent once.
+    /// is up to date, so that the snapshot is sent once.
     pub(super) fn is_leaving(&self, context: &ReplicaContext, voter: &Member) -> bool {
         let pending_move = self.header.descriptor.pending_move;
         let is_source = pending_move.is_some_and(|pending| pending.from == voter.id.get_node_id());
         let is_leader = voter.id == self.header.replica_id && self.leadership.is_some();
         let is_replaceable = || {
             let mut promotions = self.iter_promotions(context);
-            promotions.any(|(learner, replaced)| replaced.id == voter.id && self.is_caught_up(learner.id))
+            promotions.any(|(learner, replaced)| {
+                replaced.id == voter.id && self.get_follower_state(learner.id).is_up_to_date()
+            })
         };
         voter.role == Role::Outgoing || (is_source && (!is_leader || is_replaceable()))
     }

@@ -5,7 +5,7 @@
 //! retains its log from there. Once it has applied that entry, the peer's rows and the changes of the later entries
 //! are exactly its own rows.
 //!
-//! A leader may have the only current copy. The other members then [reconstruct](super::tail_handoff) one.
+//! A leader may have the only complete copy. The other members then [reconstruct](super::tail_handoff) one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -338,8 +338,8 @@ impl Replica {
     /// start again.
     pub fn abort_snapshots(&mut self, context: &mut ReplicaContext) {
         for follower in self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers) {
-            if follower.catch_up.abort_snapshot().is_some() {
-                follower.catch_up.delay_next_offer(context.now.monotonic + MIN_FETCH_TIMEOUT);
+            if follower.progress.abort_snapshot().is_some() {
+                follower.progress.delay_next_offer(context.now.monotonic + MIN_FETCH_TIMEOUT);
                 self.raft.abort_snapshot(follower.member.id);
             }
         }

@@ -110,25 +110,23 @@ impl SnapshotSender {
 
 impl Replica {
     fn iter_snapshot_senders(&self) -> impl Iterator<Item = &SnapshotSender> {
-        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        followers.filter_map(|follower| follower.catch_up.find_sender())
+        self.iter_followers().filter_map(|follower| follower.progress.find_sender())
     }
 
     fn find_snapshot_follower(&mut self, snapshot_id: u64) -> Option<&mut Follower> {
         self.leadership.as_mut()?.followers.iter_mut().find(|follower| {
-            follower.catch_up.find_sender().is_some_and(|sender| sender.offer.snapshot_id == snapshot_id)
+            follower.progress.find_sender().is_some_and(|sender| sender.offer.snapshot_id == snapshot_id)
         })
     }
 
     fn find_snapshot_sender(&mut self, snapshot_id: u64) -> Option<&mut SnapshotSender> {
-        self.find_snapshot_follower(snapshot_id)?.catch_up.find_sender_mut()
+        self.find_snapshot_follower(snapshot_id)?.progress.find_sender_mut()
     }
 
     pub(super) fn collect_snapshot_requests(&mut self, context: &mut ReplicaContext) {
         for id in self.raft.take_snapshot_requests() {
-            let follower = self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id));
-            if let Some(grant) = follower.and_then(|follower| follower.tail_grant.as_mut()) {
-                grant.is_accepted = false;
+            if let Some(follower) = self.find_follower_mut(id) {
+                follower.progress.set_tail_acceptance(false);
             }
             self.handle_snapshot_request(context, id);
         }
@@ -140,15 +138,15 @@ impl Replica {
             return;
         };
         let is_live = Self::find_live_member(context, &follower.member).is_some();
-        let is_queued = follower.catch_up.queue_snapshot(is_live, context.now.monotonic);
+        let is_queued = follower.progress.queue_snapshot(is_live, context.now.monotonic);
         let has_permit = Arc::strong_count(&context.snapshot_permit) <= MAX_CONCURRENT_SNAPSHOT_COUNT;
         if !(is_queued && has_permit) {
             return;
         }
         let (shard_id, log_index) = (self.header.descriptor.id, self.applied.entry.index);
         tracing::debug!(shard_id = shard_id.0, to = id.get_node_id().0, log_index, "sending a snapshot");
-        let round_count = follower.catch_up.get_snapshot_round_count();
-        let has_tail = follower.tail_grant.is_some_and(|grant| grant.is_accepted);
+        let round_count = follower.progress.get_snapshot_round_count();
+        let has_tail = follower.progress.has_accepted_tail();
         let offer = self.build_snapshot_offer(id, context.rng.random(), round_count);
         let mut sender = SnapshotSender {
             to: id,
@@ -162,8 +160,7 @@ impl Replica {
             permit: Some(context.snapshot_permit.clone()),
         };
         sender.send_offer_if_due(context);
-        let follower = self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id));
-        follower.expect("the follower was just found").catch_up.start_snapshot(sender);
+        self.find_follower_mut(id).expect("the follower was just found").progress.start_snapshot(sender);
         self.mark_applied_entry(context);
         if !has_tail {
             self.raft.start_snapshot(id, log_index);
@@ -285,7 +282,7 @@ impl Replica {
     /// rejects the probe, which leads to the log or to another snapshot.
     pub(super) fn end_snapshot(&mut self, snapshot_id: u64) {
         let Some(follower) = self.find_snapshot_follower(snapshot_id) else { return };
-        follower.catch_up.finish_snapshot();
+        follower.progress.finish_snapshot();
         let id = follower.member.id;
         self.raft.finish_snapshot(id);
         self.raft.send_heartbeats();
@@ -299,7 +296,7 @@ impl Replica {
         committed_entries: &[EntryId],
     ) {
         let Some(follower) = self.find_snapshot_follower(snapshot_id) else { return };
-        follower.catch_up.delay_next_offer(context.now.monotonic + REFUSAL_BACKOFF);
+        follower.progress.delay_next_offer(context.now.monotonic + REFUSAL_BACKOFF);
         // A new leader that needs this follower for a quorum has no other way to learn of these commits.
         committed_entries.iter().for_each(|&entry| _ = self.commit_known_splits(&[entry]));
         self.end_snapshot(snapshot_id);
@@ -311,11 +308,11 @@ impl Replica {
         let (mut waiting_ids, mut failed_snapshot_ids) = (Vec::new(), Vec::new());
         for follower in &mut leadership.followers {
             let peer = Self::find_live_member(context, &follower.member);
-            let needs_snapshot = follower.catch_up.needs_snapshot();
-            match follower.catch_up.find_sender_mut() {
+            let needs_snapshot = follower.progress.needs_snapshot();
+            match follower.progress.find_sender_mut() {
                 Some(sender) if peer.is_some_and(|peer| sender.has_timed_out(peer.round_trip)) => {
-                    follower.catch_up.abort_snapshot();
-                    follower.catch_up.delay_next_offer(context.now.monotonic + ANSWER_TIMEOUT);
+                    follower.progress.abort_snapshot();
+                    follower.progress.delay_next_offer(context.now.monotonic + ANSWER_TIMEOUT);
                     self.raft.abort_snapshot(follower.member.id);
                 }
                 Some(sender) if peer.is_some() => sender.send_offer_if_due(context),

@@ -41,17 +41,6 @@ impl Replica {
         self.get_standby_search_mut().expedited_until = context.now.monotonic + EXPEDITED_CHANGE_TIMEOUT;
     }
 
-    pub(super) fn is_voter_current(&self, context: &ReplicaContext, voter: &Member) -> bool {
-        voter.id == self.header.replica_id
-            || Self::find_live_member(context, voter).is_some()
-                && self.is_follower_current(voter)
-                && self.is_caught_up(voter.id)
-    }
-
-    fn is_voter_majority_current(&self, context: &ReplicaContext) -> bool {
-        self.header.membership.find_voter_majority_value(|voter| self.is_voter_current(context, voter))
-    }
-
     /// Whether the standby on the learner's node can leave before the promotion. It cannot if the learner is to be
     /// the second voter that is live and loses no packets. It need not if the learner replaces the absent voter.
     pub(super) fn must_standbys_leave_first(&self, context: &ReplicaContext, learner: &Member) -> bool {
@@ -71,15 +60,15 @@ impl Replica {
         }
     }
 
-    /// A lossy voter can be current at one instant, and commit nothing afterwards. While every quorum of voters needs it,
+    /// A lossy voter can be in sync at one instant, and commit nothing afterwards. While every quorum of voters needs it,
     /// the standbys therefore keep their votes, unless one of them is lost.
     fn can_standbys_leave(&self, context: &ReplicaContext) -> bool {
         let membership = &self.header.membership;
-        let is_current = |voter: &Member| self.is_voter_current(context, voter);
+        let is_in_sync = |voter: &Member| self.is_voter_in_sync(context, voter);
         membership
-            .find_voter_majority_value(|voter| is_current(voter) && self.is_voter_loss_free(context, voter))
-            || membership.iter_voters().all(is_current)
-            || self.is_voter_majority_current(context)
+            .find_voter_majority_value(|voter| is_in_sync(voter) && self.is_voter_loss_free(context, voter))
+            || membership.iter_voters().all(is_in_sync)
+            || membership.find_voter_majority_value(is_in_sync)
                 && membership.standbys.iter().any(|standby| self.is_standby_lost(context, standby))
     }
 
@@ -139,7 +128,8 @@ impl Replica {
         let is_ready = |member: &Member| {
             member.id.get_node_id() == node_id
                 && (member.role != Role::Learner
-                    || self.is_caught_up(member.id) && self.get_replaced_node(node_id) != context.node_id)
+                    || self.get_follower_state(member.id).is_up_to_date()
+                        && self.get_replaced_node(node_id) != context.node_id)
         };
         descriptor.nodes.contains(&node_id)
             || self.is_voter_node(node_id) && membership.members.iter().any(is_ready)
@@ -155,7 +145,7 @@ impl Replica {
             return Some(MembershipChange::AddStandbys { absent, nodes });
         };
         let has_returned =
-            |voter| self.is_voter_current(context, voter) && self.measure_absence(context, voter).is_none();
+            |voter| self.is_voter_in_sync(context, voter) && self.measure_absence(context, voter).is_none();
         // A standby on the node of a voter with a whole vote would fail with it.
         let is_misplaced = |node_id| {
             self.is_standby_displaced(context, node_id) && !self.is_in_absent_zone(context, node_id)

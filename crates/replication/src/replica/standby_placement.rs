@@ -103,7 +103,7 @@ impl Replica {
                 && !membership.is_joint()
                 && membership
                     .iter_voters()
-                    .all(|voter| voter.id == absent.id || self.is_voter_current(context, voter))
+                    .all(|voter| voter.id == absent.id || self.is_voter_in_sync(context, voter))
         });
         absent_voters.max_by_key(|voter| self.measure_absence(context, voter)).copied()
     }
@@ -223,7 +223,7 @@ impl Replica {
             peer.is_none_or(|peer| context.now.monotonic - peer.heard_at < SUSPICION_TIMEOUT)
                 && self.measure_absence(context, voter).is_none()
                 && self.is_voter_loss_free(context, voter)
-                && self.is_voter_current(context, voter)
+                && self.is_voter_in_sync(context, voter)
         };
         !context.view.is_draining
             && self.header.membership.iter_voters().all(|voter| voter.id == absent || is_reliable(voter))

@@ -54,12 +54,13 @@ impl Replica {
         // A voter that has restarted is live before its rollback check lets it answer.
         let is_responsive = |voter: &Member| {
             Self::find_live_member(context, voter).is_some_and(|peer| !peer.is_draining)
-                && self.is_follower_bound(context, voter.id)
-                && leadership.find_follower(voter.id).is_some_and(|follower| !follower.latency.is_stalled())
+                && leadership
+                    .find_follower(voter.id)
+                    .is_some_and(|follower| follower.is_bound(context) && !follower.progress.is_stalled())
         };
         !self.header.membership.find_quorum_value(|member| {
             member.id == self.header.replica_id
-                || is_responsive(member) && self.is_voter_current(context, member)
+                || is_responsive(member) && self.is_voter_in_sync(context, member)
         })
     }
 

@@ -96,7 +96,7 @@ impl Replica {
             _ if is_voter
                 && peer.is_lossy
                 && Self::find_live_member(context, member).is_some()
-                && !self.is_voter_current(context, member) =>
+                && !self.is_voter_in_sync(context, member) =>
             {
                 (now, !timers.has_been_updated)
             }

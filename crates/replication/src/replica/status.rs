@@ -6,6 +6,7 @@ use zonemeta_liveness::PeerView;
 use zonemeta_protocol::{DiskId, MonotonicTime, NodeId, ReplicaStatus};
 
 use super::Replica;
+use super::progress::RowEvidence;
 use crate::membership::{Member, Membership, Role};
 use crate::{MedianClock, ReplicaContext};
 
@@ -176,7 +177,8 @@ impl Replica {
             |voter: &Member| context.rollback.suspensions.find_link(voter.id.get_node_id()).is_none();
         let mut voters = self.header.membership.iter_voters();
         voters.all(|voter| {
-            voter.id == self.header.replica_id || self.is_follower_current(voter) && is_linked(voter)
+            voter.id == self.header.replica_id
+                || self.get_follower_state(voter.id).is_caught_up() && is_linked(voter)
         })
     }
 
@@ -184,14 +186,8 @@ impl Replica {
     pub fn is_extra_copy_complete(&self) -> bool {
         self.header.membership.members.iter().any(|member| {
             Some(member.id.get_node_id()) == self.header.descriptor.extra_copy
-                && self.is_follower_current(member)
+                && self.get_follower_state(member.id).is_caught_up()
         })
-    }
-
-    pub(super) fn is_follower_current(&self, member: &Member) -> bool {
-        let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(member.id));
-        follower.is_some_and(|follower| !follower.catch_up.is_lagging() && follower.tail_grant.is_none())
-            && self.get_matched_index(member.id) >= self.raft.get_log_base().index
     }
 
     /// Whether this replica has its rows and votes in both halves of its configuration.
@@ -253,15 +249,13 @@ impl Replica {
         for member in membership.members.iter().filter(|member| !Self::is_disk_replaced(context, member)) {
             let role =
                 if move_source.is_some() { member.role } else { membership.get_confirmed_role(member) };
-            let follower =
-                self.leadership.as_ref().and_then(|leadership| leadership.find_follower(member.id));
-            let empty_follower = follower.filter(|follower| follower.has_had_rows == Some(false));
-            let is_voter = matches!(role, Role::Voter | Role::Outgoing)
-                && !empty_follower.is_some_and(|follower| follower.replaces_lost_disk);
+            let evidence = self.get_row_evidence(member.id);
+            let is_voter =
+                matches!(role, Role::Voter | Role::Outgoing) && evidence != RowEvidence::Rebuilding;
             if is_voter {
                 voters.push(member.id.get_node_id());
             }
-            if !is_voter || empty_follower.is_some() {
+            if !is_voter || evidence == RowEvidence::Missing {
                 learners.push(member.id.get_node_id());
             }
         }

@@ -23,6 +23,7 @@ use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::data_state::DataState;
 use super::leadership::Follower;
+use super::progress::{FollowerState, GrantKind};
 use super::tail_handoff::TailEntries;
 use super::{JobOutput, JobResult, Replica};
 use crate::consensus::MAX_APPEND_BYTES;
@@ -77,21 +78,6 @@ pub(super) struct Tail {
     pub send_at: MonotonicTime,
 }
 
-/// A leader's record of a follower's tail, until that follower is complete.
-#[derive(Clone, Copy)]
-pub(super) struct TailGrant {
-    /// Of the latest grant.
-    index: u64,
-    /// Whether the follower receives appends beside its snapshot.
-    pub is_accepted: bool,
-    /// Whether the third voter was known as complete. Otherwise only an existing tail is continued.
-    may_start: bool,
-    /// At the previous tick on which a grant was due.
-    matched_index: u64,
-    /// Whether `matched_index` had not increased since the tick before that.
-    is_stalled: bool,
-}
-
 impl Replica {
     pub(super) fn send_tail_message(
         &self,
@@ -139,13 +125,10 @@ impl Replica {
             _ => None,
         };
         match self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(from)) {
-            Some(follower) if held_index.is_some() && message.term == self.raft.get_term() => {
-                if message.is_incomplete
-                    || follower.tail_grant.is_some_and(|grant| held_index < Some(grant.index))
-                {
+            Some(follower) if message.term == self.raft.get_term() && !message.is_incomplete => {
+                if !held_index.is_some_and(|index| follower.progress.end_tail_grant(index)) {
                     return;
                 }
-                follower.tail_grant = None;
             }
             None if matches!(message.kind, Kind::Append | Kind::Heartbeat)
                 && message.term >= self.raft.get_term() =>
@@ -175,7 +158,7 @@ impl Replica {
     }
 
     pub(super) fn has_granted_tail(&self) -> bool {
-        self.leadership.iter().flat_map(|leadership| &leadership.followers).any(|f| f.tail_grant.is_some())
+        self.iter_followers().any(|follower| follower.progress.has_tail_grant())
     }
 
     /// Returns the voter on `node_id`, with the latest term in which it was seen complete.
@@ -204,12 +187,13 @@ impl Replica {
         let follower = voters.clone().min_by_key(|voter| Reverse(rank_follower(voter)))?;
         let third = voters.find(|voter| rank_follower(voter) < rank_follower(follower))?;
         let (raft, id) = (&self.raft, follower.member.id);
+        let state = self.get_follower_state(id);
         let is_far_behind = || {
             let (log, next_index) = (raft.get_stored_log(), raft.get_progress(id).next_index);
             let is_repair_blocked = Self::find_live_member(context, &follower.member)
                 .is_some_and(|peer| peer.disk.fullness.is_repair_blocked());
-            follower.catch_up.needs_snapshot()
-                || follower.catch_up.is_lagging()
+            follower.progress.needs_snapshot()
+                || matches!(state, FollowerState::Interrupted | FollowerState::Lagging)
                     && log.exceeds_size(next_index..raft.get_commit_index() + 1, MIN_SKIPPED_LOG_BYTES)
                 || is_repair_blocked
                     && next_index <= raft.get_commit_index()
@@ -221,19 +205,21 @@ impl Replica {
         (self.header.membership.find_role(Role::Outgoing).is_none()
             && self.has_applied_entry(third.member.id)
             && self.get_matched_index(id) < raft.get_last_index()
-            && (follower.tail_grant.is_some() || is_far_behind() && !has_pending_split()))
+            && (state == FollowerState::TailGranted || is_far_behind() && !has_pending_split()))
         .then_some((follower, is_third_complete))
     }
 
     /// Whether this replica leads, and each quorum of live members has one that is far behind and takes no tail.
     pub(super) fn is_commit_awaiting_repair(&self, context: &ReplicaContext) -> bool {
         let Some(leadership) = &self.leadership else { return false };
-        let is_blocked = |follower: &Follower| match follower.tail_grant {
-            Some(grant) => {
-                grant.is_stalled && grant.matched_index == self.get_matched_index(follower.member.id)
-            }
-            None => follower.catch_up.needs_snapshot() || follower.catch_up.is_lagging(),
-        };
+        let is_blocked =
+            |Follower { member, progress, .. }: &Follower| match self.get_follower_state(member.id) {
+                FollowerState::TailGranted => progress.is_tail_stalled(self.get_matched_index(member.id)),
+                FollowerState::Interrupted | FollowerState::Lagging => true,
+                FollowerState::InSync | FollowerState::Slow | FollowerState::Unmatched => {
+                    progress.needs_snapshot()
+                }
+            };
         self.has_live_quorum(context)
             && !self.header.membership.find_quorum_value(|member| {
                 member.id == self.header.replica_id
@@ -250,20 +236,11 @@ impl Replica {
             return true;
         }
         let (index, matched_index) = (self.applied.entry.index, self.get_matched_index(id));
-        let mut grant = follower.tail_grant.unwrap_or(TailGrant {
-            index,
-            is_accepted: false,
-            may_start,
-            matched_index,
-            is_stalled: false,
-        });
-        grant.may_start |= may_start;
-        grant.is_stalled = std::mem::replace(&mut grant.matched_index, matched_index) == matched_index;
-        if grant.is_stalled {
-            grant.index = index;
-            let message = match grant.may_start {
-                true => TailMessage::Grant(Box::new(self.build_snapshot_offer(id, 0, 0))),
-                false => {
+        let follower = self.find_follower_mut(id).expect("the follower was just found");
+        if let Some(kind) = follower.progress.renew_tail_grant(index, matched_index, may_start) {
+            let message = match kind {
+                GrantKind::Start => TailMessage::Grant(Box::new(self.build_snapshot_offer(id, 0, 0))),
+                GrantKind::Continuation => {
                     TailMessage::Continuation { term: self.raft.get_term(), committed: self.applied.entry }
                 }
             };
@@ -271,8 +248,6 @@ impl Replica {
         }
         self.tail.send_at = now + RETRANSMISSION_INTERVAL;
         self.tail.complete_terms.remove(&id);
-        let follower = self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id));
-        follower.expect("the follower was just found").tail_grant = Some(grant);
         true
     }
 
@@ -283,14 +258,14 @@ impl Replica {
         term: u64,
         index: u64,
     ) {
-        let leadership = self.leadership.as_mut().filter(|_| term == self.raft.get_term());
-        let Some(follower) = leadership.and_then(|leadership| leadership.find_follower_mut(from)) else {
-            return;
-        };
-        let Some(grant) = &mut follower.tail_grant else { return };
-        grant.is_accepted = true;
-        self.raft.send_entries_after(from, index);
-        self.handle_snapshot_request(context, from);
+        if term == self.raft.get_term()
+            && self
+                .find_follower_mut(from)
+                .is_some_and(|follower| follower.progress.set_tail_acceptance(true))
+        {
+            self.raft.send_entries_after(from, index);
+            self.handle_snapshot_request(context, from);
+        }
     }
 
     /// Accepts the entries after `committed` if the log has that one. Returns false if only a new tail could take them.

@@ -59,7 +59,7 @@ impl ReplicaContext {
 
     /// Searches for two nodes in the zone of the absent voter on `voter_node`. Each silent peer costs heartbeats and a
     /// suspension, so the search is limited until a peer in that zone has been healthy for `min_healthy_time`. Without
-    /// that time, a zone's return would start a search for each of its voters, just before they are current.
+    /// that time, a zone's return would start a search for each of its voters, just before they are in sync.
     pub(crate) fn search_absent_zone(
         &self,
         voter_node: NodeId,

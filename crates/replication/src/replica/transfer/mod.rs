@@ -152,7 +152,7 @@ impl Replica {
 
     fn can_transfer_to(&self, context: &ReplicaContext, target: ReplicaId) -> bool {
         let now = context.now.monotonic;
-        let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(target));
+        let follower = self.find_follower(target);
         let promise_expiry = follower.and_then(|follower| follower.find_promise_expiry(context));
         let is_bound = promise_expiry.is_some_and(|expiry| self.is_support_recent(context, expiry, now));
         let peer = context.view.find_live_peer(target.get_node_id());
@@ -172,11 +172,7 @@ impl Replica {
                     now - leadership.elected_at >= settling_time.min(FAILURE_BACKOFF)
                 });
             // A new leader would have to resume the copy, and a shedding level can change every few seconds.
-            let is_copying = self
-                .leadership
-                .iter()
-                .flat_map(|leadership| &leadership.followers)
-                .any(|follower| follower.catch_up.find_sender().is_some());
+            let is_copying = self.iter_followers().any(|follower| follower.progress.find_sender().is_some());
             is_target_suitable
                 && (!is_copying || context.view.disk.is_slow || context.view.is_congested)
                 && is_path_usable
@@ -186,7 +182,7 @@ impl Replica {
         });
         is_bound
             && (is_stable || self.must_transfer(context))
-            && self.is_caught_up(target)
+            && self.get_follower_state(target).is_up_to_date()
             && !self.raft.has_pending_reconfiguration()
             && self.is_serving(context, now)
     }

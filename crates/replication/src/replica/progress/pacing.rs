@@ -1,47 +1,43 @@
 //! Tells a follower's catch-up from live replication, and routes its messages through the repair pacer.
 
-mod latency;
-mod state;
-
-pub(super) use self::latency::AcknowledgementLatency;
-pub(super) use self::state::CatchUp;
-use super::Replica;
+use super::Lag;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::repair::RepairMessage;
-use crate::{ReplicaContext, ReplicaId, ShardMessage};
+use crate::{Replica, ReplicaContext, ReplicaId, ShardMessage};
 
 impl Replica {
     /// Decides which followers are paced. None is if a commit would wait for it.
-    pub(super) fn classify_followers(&mut self, context: &ReplicaContext) {
+    pub(in crate::replica) fn classify_followers(&mut self, context: &ReplicaContext) {
         let Some(leadership) = &mut self.leadership else { return };
         let (log, commit_index) = (self.raft.get_stored_log(), self.raft.get_commit_index());
         for follower in &mut leadership.followers {
             let is_live = Self::find_live_member(context, &follower.member).is_some();
             let progress = self.raft.get_progress(follower.member.id);
-            follower.catch_up.update_lag(is_live, progress, log, commit_index);
+            follower.progress.update_lag(is_live, progress, log, commit_index);
         }
-        let has_current_quorum = leadership.followers.iter().all(|follower| !follower.catch_up.is_lagging())
-            || self.header.membership.find_voter_majority_value(|member| {
-                leadership.find_follower(member.id).is_none_or(|follower| {
-                    !follower.catch_up.is_lagging() && Self::is_member_reliable(context, member)
-                })
-            });
+        let has_caught_up_quorum =
+            leadership.followers.iter().all(|follower| follower.progress.lag == Lag::None)
+                || self.header.membership.find_voter_majority_value(|member| {
+                    leadership.find_follower(member.id).is_none_or(|follower| {
+                        follower.progress.lag == Lag::None && Self::is_member_reliable(context, member)
+                    })
+                });
         for follower in &mut leadership.followers {
-            if !has_current_quorum {
-                follower.catch_up.suspend_pacing();
+            if !has_caught_up_quorum {
+                follower.progress.suspend_pacing();
             }
-            let max_count = follower.catch_up.get_max_inflight_append_count();
+            let max_count = follower.progress.get_max_inflight_append_count();
             self.raft.limit_inflight_appends(follower.member.id, max_count);
         }
     }
 
     /// Records what the next acknowledgement to the leader covers.
-    pub(super) fn record_catch_up(&mut self, message: &RaftMessage) {
+    pub(in crate::replica) fn record_catch_up(&mut self, message: &RaftMessage) {
         let size_bytes = self.catch_up_bytes.unwrap_or(0) + message.estimate_entry_bytes();
         self.catch_up_bytes = message.is_paced.then_some(size_bytes);
     }
 
-    pub(super) fn send_raft_message(
+    pub(in crate::replica) fn send_raft_message(
         &mut self,
         context: &mut ReplicaContext,
         to: ReplicaId,
@@ -50,9 +46,9 @@ impl Replica {
         if message.kind == Kind::Heartbeat {
             self.history.announced_index = message.replicated_index;
         }
-        let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(to));
+        let follower = self.find_follower(to);
         message.is_paced = follower.is_some_and(|follower| {
-            follower.catch_up.is_paced()
+            follower.progress.lag == Lag::Paced
                 || Self::find_live_member(context, &follower.member)
                     .is_some_and(|peer| self.is_disk_ignored(context, peer))
         });

@@ -11,7 +11,7 @@ const LATENCY_MARGIN: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(in crate::replica) struct AcknowledgementLatency {
+pub(super) struct AcknowledgementLatency {
     /// An entry that the follower has not acknowledged, and when the leader had it.
     pending_sample: Option<(u64, MonotonicTime)>,
     /// The latest latency, minus what the round trip and the follower's syncs explain. `None` before the first sample.

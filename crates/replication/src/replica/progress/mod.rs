@@ -1,8 +1,19 @@
-//! A leader's record of how one follower catches up: by paced appends, or by a snapshot.
+//! A leader's record of one follower's progress, and all its transitions. Decisions read its [`FollowerState`].
 
+mod estimate;
+mod latency;
+mod pacing;
+mod state;
+mod tail_grant;
+
+use zonemeta_liveness::PeerView;
 use zonemeta_protocol::MonotonicTime;
 
-use crate::consensus::{FollowerProgress, MAX_APPEND_BYTES, MAX_INFLIGHT_APPEND_COUNT};
+use self::latency::AcknowledgementLatency;
+pub(super) use self::state::FollowerState;
+pub(super) use self::tail_grant::GrantKind;
+use self::tail_grant::TailGrant;
+use crate::consensus::{LogProgress, MAX_APPEND_BYTES, MAX_INFLIGHT_APPEND_COUNT};
 use crate::log_store::LogStore;
 use crate::replica::snapshot_sender::SnapshotSender;
 
@@ -34,39 +45,64 @@ enum SnapshotPhase {
     Sending(Box<SnapshotSender>),
 }
 
+/// What the leader has learned in its term about the follower's rows. It only increases.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RowEvidence {
+    #[default]
+    Unknown,
+    /// It has answered, and only as incomplete.
+    Missing,
+    /// It replaces a lost disk, and this leader has confirmed its promotion before its rebuild ended.
+    Rebuilding,
+    /// It has been complete.
+    Present,
+}
+
 #[derive(Default)]
-pub(in crate::replica) struct CatchUp {
+pub(super) struct FollowerProgress {
     lag: Lag,
+    latency: AcknowledgementLatency,
+    tail_grant: Option<TailGrant>,
+    row_evidence: RowEvidence,
     /// The last entry that the follower missed. Later ones are live writes, which repair does not pace.
     last_missed_index: Option<u64>,
     snapshot: SnapshotPhase,
-    /// The snapshots that the follower has received since it was last current.
+    /// The snapshots that the follower has received since it was last caught up.
     snapshot_round_count: u32,
     next_offer_at: MonotonicTime,
     /// The follower's last index, from the end of its snapshot until it has caught up with the log.
     resume_index: Option<u64>,
 }
 
-impl CatchUp {
-    /// Whether the follower is down, or far behind the commit index.
-    pub fn is_lagging(&self) -> bool {
-        self.lag != Lag::None
+impl FollowerProgress {
+    pub fn get_row_evidence(&self) -> RowEvidence {
+        self.row_evidence
     }
 
-    pub fn is_paced(&self) -> bool {
-        self.lag == Lag::Paced
+    pub fn add_row_evidence(&mut self, evidence: RowEvidence) {
+        self.row_evidence = self.row_evidence.max(evidence);
+    }
+
+    /// Call at each tick. `peer` is the follower's node, if it is live.
+    pub fn update_latency(
+        &mut self,
+        now: MonotonicTime,
+        peer: Option<&PeerView>,
+        matched_index: u64,
+        last_index: u64,
+    ) {
+        self.latency.update_sample(now, peer, matched_index, last_index);
+    }
+
+    /// Whether the follower's acknowledgements take longer than an overload explains.
+    pub fn is_stalled(&self) -> bool {
+        self.latency.is_stalled()
     }
 
     /// A follower that has the entries that it missed is not paced: it could never catch up if the later ones were
     /// written faster than its pace.
-    pub(super) fn update_lag(
-        &mut self,
-        is_live: bool,
-        progress: FollowerProgress,
-        log: &LogStore,
-        commit_index: u64,
-    ) {
-        let is_streaming = !self.is_lagging() && progress.is_pipelined;
+    fn update_lag(&mut self, is_live: bool, progress: LogProgress, log: &LogStore, commit_index: u64) {
+        let is_streaming = self.lag == Lag::None && progress.is_pipelined;
         let max_lag_bytes = if is_streaming { MAX_LIVE_LAG_BYTES } else { CAUGHT_UP_LAG_BYTES };
         let is_lagging = !is_live || log.exceeds_size(progress.next_index..commit_index + 1, max_lag_bytes);
         if is_live && (is_lagging || !progress.is_pipelined) {
@@ -83,14 +119,14 @@ impl CatchUp {
         };
     }
 
-    /// Lasts until the next [`CatchUp::update_lag`].
-    pub(super) fn suspend_pacing(&mut self) {
-        if self.is_paced() {
+    /// Lasts until the next [`FollowerProgress::update_lag`].
+    fn suspend_pacing(&mut self) {
+        if self.lag == Lag::Paced {
             self.lag = Lag::Unpaced;
         }
     }
 
-    pub(super) fn get_max_inflight_append_count(&self) -> usize {
+    fn get_max_inflight_append_count(&self) -> usize {
         match self.lag {
             Lag::None => MAX_INFLIGHT_APPEND_COUNT,
             Lag::Paced => PACED_INFLIGHT_APPEND_COUNT,
@@ -162,15 +198,16 @@ impl CatchUp {
         self.next_offer_at = offer_at;
     }
 
-    pub fn assert_invariants(&self, progress: FollowerProgress, commit_index: u64, last_index: u64) {
+    pub fn assert_invariants(&self, progress: LogProgress, commit_index: u64, last_index: u64) {
         let (retained_index, last_missed_index) = (self.find_retained_index(), self.last_missed_index);
         assert!(
             progress.matched_index <= last_index && retained_index <= Some(last_index),
             "{progress:?} or retained_index {retained_index:?} is above last_index {last_index}"
         );
+        let granted_index = self.tail_grant.as_ref().map(|grant| grant.index);
         assert!(
-            last_missed_index <= Some(commit_index),
-            "last_missed_index {last_missed_index:?} is above commit_index {commit_index}"
+            last_missed_index.max(granted_index) <= Some(commit_index),
+            "last_missed_index {last_missed_index:?} or granted_index {granted_index:?} is above commit_index {commit_index}"
         );
     }
 }

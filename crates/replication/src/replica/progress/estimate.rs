@@ -2,26 +2,25 @@
 
 use zonemeta_storage::ExportSpan;
 
-use super::Replica;
-use super::leadership::Follower;
+use super::Lag;
 use crate::membership::Role;
-use crate::{ReplicaContext, row_keys};
+use crate::replica::leadership::Follower;
+use crate::{Replica, ReplicaContext, row_keys};
 
 impl Replica {
     /// Returns an upper estimate of the snapshots and missed entries that live followers lack.
     pub fn estimate_repair_bytes(&self, context: &ReplicaContext) -> u64 {
-        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        followers
+        self.iter_followers()
             .filter(|follower| Self::find_live_member(context, &follower.member).is_some())
             .map(|follower| self.estimate_follower_bytes(context, follower))
             .sum()
     }
 
     fn estimate_follower_bytes(&self, context: &ReplicaContext, follower: &Follower) -> u64 {
-        if let Some(size_bytes) = follower.catch_up.find_sender().and_then(|sender| sender.remaining_bytes) {
+        if let Some(size_bytes) = follower.progress.find_sender().and_then(|sender| sender.remaining_bytes) {
             return size_bytes;
         }
-        if follower.catch_up.needs_snapshot() {
+        if follower.progress.needs_snapshot() {
             // The follower has not reported the state of its rows yet. A new one usually has none.
             let is_new = follower.member.role == Role::Learner
                 || self.find_rebuilding_voter() == Some(&follower.member);
@@ -33,7 +32,7 @@ impl Replica {
         let log = self.raft.get_stored_log();
         let index =
             self.get_matched_index(follower.member.id).clamp(log.get_base().index, log.get_last_index());
-        let missed_count = if follower.catch_up.is_lagging() { log.get_last_index() - index } else { 0 };
+        let missed_count = if follower.progress.lag == Lag::None { 0 } else { log.get_last_index() - index };
         log.get_size_bytes() as u64 * missed_count / (log.get_last_index() - log.get_base().index).max(1)
     }
 }
