@@ -63,7 +63,7 @@ fn measure_outage(name: &str, is_refused: bool, build_operation: impl Fn(String,
                 }
                 Effect::Connect { connection, .. } if is_refused => dialed.push(connection),
                 Effect::Finished { .. } => failure_count += 1,
-                Effect::Connect { .. } | Effect::Close { .. } | Effect::ChangeAddress { .. } => {}
+                Effect::Connect { .. } | Effect::Close { .. } | Effect::Resolve { .. } => {}
             }
         }
         for connection in dialed {
@@ -90,7 +90,7 @@ fn measure_operation(name: &str, shard_reply: Reply, build_operation: impl Fn(St
             match effect {
                 Effect::Send { connection, request } => requests.push_back((index, connection, request)),
                 Effect::Finished { result, .. } => success_count += u64::from(result.is_ok()),
-                Effect::Connect { .. } | Effect::Close { .. } | Effect::ChangeAddress { .. } => {}
+                Effect::Connect { .. } | Effect::Close { .. } | Effect::Resolve { .. } => {}
             }
         }
         while let Some((_, connection, request)) =

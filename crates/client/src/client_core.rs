@@ -1,5 +1,6 @@
 //! The sans-I/O client: admits operations, and runs their tasks on the router.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -152,6 +153,17 @@ impl ClientCore {
         self.router.set_time(now);
         self.router.handle_disconnect(connection, disconnect);
         self.dispatch_results();
+    }
+
+    /// Takes the result of [`Effect::Resolve`], in the resolver's order.
+    pub fn handle_resolution(&mut self, now: Now, endpoint: &str, addresses: &[SocketAddr]) {
+        self.router.set_time(now);
+        self.router.handle_resolution(endpoint, addresses);
+        self.dispatch_results();
+    }
+
+    pub(crate) fn find_host_name(&self, connection: ConnectionId) -> Option<&str> {
+        self.router.find_host_name(connection)
     }
 
     /// Runs the timers that have expired at `now`, if any.

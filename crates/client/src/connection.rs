@@ -1,6 +1,7 @@
 //! The connection to one node: its dial, its socket, and the requests that wait to be written.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
@@ -13,8 +14,8 @@ use zonemeta_protocol::{
     Response,
 };
 use zonemeta_transport::{
-    DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, demote_address, dial_frame_socket,
-    encode_frame, find_cached_addresses,
+    DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, dial_frame_socket, encode_frame,
+    resolve_address,
 };
 
 use crate::effects::Disconnect;
@@ -33,6 +34,8 @@ const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
 pub(crate) struct ConnectionSettings {
     pub address: String,
+    /// The endpoint with a host name that `address` is, or has been resolved from.
+    pub host_name: Option<String>,
     /// The node that is registered at `address`. `None` for a seed endpoint.
     pub node_id: Option<NodeId>,
     /// Shared by all connections of the client.
@@ -62,8 +65,6 @@ struct Batch {
 
 /// Dropping it closes the connection.
 pub(crate) struct Connection {
-    /// As in [`ConnectionSettings`].
-    address: String,
     /// Exactly one of these two is set.
     dial: Option<Dial>,
     socket: Option<Socket>,
@@ -107,7 +108,6 @@ impl Connection {
     pub fn new(settings: ConnectionSettings, waker: Waker) -> Connection {
         waker.wake_by_ref();
         Connection {
-            address: settings.address.clone(),
             socket: None,
             is_coalescing: false,
             node_id: settings.node_id,
@@ -122,22 +122,6 @@ impl Connection {
             capacity_bytes: settings.queue_capacity_bytes.max(MAX_REQUEST_BYTES),
             dial: Some(Dial(tokio::spawn(dial_node(settings)))),
         }
-    }
-
-    pub fn is_dialing(&self) -> bool {
-        self.dial.is_some()
-    }
-
-    /// Makes later dials prefer the other IP addresses of the host name. Returns whether it has any.
-    pub fn demote_address(&self) -> bool {
-        let Some(socket) = &self.socket else {
-            // An address is demoted until its handshake completes.
-            return find_cached_addresses(&self.address).is_ok_and(|addresses| addresses.len() > 1);
-        };
-        socket
-            .frames
-            .get_remote_address()
-            .is_ok_and(|remote_address| demote_address(&self.address, remote_address))
     }
 
     /// See [`crate::ClientCore::should_coalesce_packets`].
@@ -264,24 +248,30 @@ async fn dial_node(settings: ConnectionSettings) -> Result<FrameSocket, Disconne
         handshake_timeout: DIAL_TIMEOUT,
         ..DialOptions::default()
     };
+    let (endpoint, address) = match settings.host_name {
+        Some(endpoint) => (endpoint.clone(), select_address(&endpoint, &settings.address).await?.to_string()),
+        None => (settings.address.clone(), settings.address),
+    };
     match settings.seed_endpoints {
         _ if settings.cluster_id.get().is_some() => {}
         None => {
             return Err(Disconnect::NeverConnected("this process does not know its cluster_id yet".into()));
         }
         Some(endpoints) if endpoints.len() > 1 => {
-            let (address, cluster_id, options) =
-                (settings.address.clone(), settings.cluster_id.clone(), options.clone());
+            let (endpoint, address, cluster_id, options) =
+                (endpoint.clone(), address.clone(), settings.cluster_id.clone(), options.clone());
             // It can outlast this dial, which the core closes when it is silent.
             let confirmation = tokio::spawn(async move {
-                identify_seed(&address, &endpoints, &options).await.map(|id| _ = cluster_id.set(id))
+                identify_seed(&endpoint, &address, &endpoints, &options)
+                    .await
+                    .map(|id| _ = cluster_id.set(id))
             });
             confirmation.await.map_err(|error| Disconnect::NeverConnected(error.to_string()))??;
         }
         Some(_) => {}
     }
     let hello = Hello::new(settings.cluster_id.get().copied(), None);
-    let result = dial_frame_socket(&settings.address, &hello, &options).await.and_then(|socket| {
+    let result = dial_frame_socket(&address, &hello, &options).await.and_then(|socket| {
         // A joining node has no cluster, and rejects every request on this connection.
         let Some(remote) = socket.remote_hello.cluster_id else { return Ok(socket) };
         // A concurrent handshake may have set the ID since `hello` was built.
@@ -290,7 +280,18 @@ async fn dial_node(settings: ConnectionSettings) -> Result<FrameSocket, Disconne
             local => Err(TransportError::ForeignCluster { local, remote }),
         }
     });
-    result.map_err(|error| classify_dial_error(&settings.address, &error))
+    result.map_err(|error| classify_dial_error(&endpoint, &error))
+}
+
+/// Returns `address` if `endpoint` still resolves to it, because another cluster may have taken over a former address.
+/// If `address` is `endpoint`, returns its first address.
+async fn select_address(endpoint: &str, address: &str) -> Result<SocketAddr, Disconnect> {
+    let addresses =
+        resolve_address(endpoint).await.map_err(|error| Disconnect::NeverConnected(error.to_string()))?;
+    let is_selected = |candidate: &SocketAddr| address == endpoint || address.parse() == Ok(*candidate);
+    let selected_address = addresses.iter().copied().find(is_selected);
+    selected_address
+        .ok_or_else(|| Disconnect::NeverConnected(format!("the name now resolves to {addresses:?}")))
 }
 
 pub(crate) fn classify_dial_error(address: &str, error: &TransportError) -> Disconnect {

@@ -44,16 +44,6 @@ impl Connections {
         self.connections.remove(&id);
     }
 
-    /// See [`crate::Effect::ChangeAddress`].
-    pub fn change_address(&mut self, now: Now, core: &mut ClientCore, id: ConnectionId, is_dial_only: bool) {
-        if let Some(connection) = self.connections.get(&id)
-            && (!is_dial_only || connection.is_dialing())
-            && connection.demote_address()
-        {
-            self.end_connection(now, core, id, Disconnect::Lost);
-        }
-    }
-
     /// See [`Connection::queue_request`] for `is_concurrent`.
     pub fn send_request(
         &mut self,

@@ -3,13 +3,18 @@
 //! It reads and writes every socket itself. A lone request then costs one write, one read and two wakeups, and an
 //! idle connection has no task and no timer.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
 use slotmap::{Key, KeyData};
 use tokio::sync::{mpsc, oneshot};
 use zonemeta_protocol::{ClusterId, Error, MonotonicTime, NodeInfo, Now, Operation, Output, Response};
+use zonemeta_transport::resolve_address;
 
 use crate::client_core::ClientCore;
 use crate::clock::read_clocks;
@@ -88,6 +93,8 @@ pub(crate) struct Driver {
     seed_endpoints: Option<Arc<[String]>>,
     pub core: ClientCore,
     pub connections: Connections,
+    /// Each returns its endpoint, and no addresses if it fails. A dial reports the error.
+    resolutions: FuturesUnordered<BoxFuture<'static, (String, Vec<SocketAddr>)>>,
     submissions: mpsc::UnboundedReceiver<Submission>,
     submission_batch: Vec<Submission>,
     responses: Vec<Response>,
@@ -116,6 +123,7 @@ impl Driver {
             seed_endpoints: cluster_id.is_none().then(|| config.core.endpoints[..].into()),
             core: ClientCore::new(config.core.clone(), rand::random()),
             connections: Connections::default(),
+            resolutions: FuturesUnordered::new(),
             submissions,
             submission_batch: Vec::new(),
             responses: Vec::new(),
@@ -143,6 +151,7 @@ impl Driver {
         if let Some(time) = self.poll_requested_at.take().or(submitted_at) {
             self.core.record_scheduling_delay(now.monotonic - time);
         }
+        self.receive_resolutions(now, context);
         // Responses that have arrived precede the timeouts of their requests.
         self.read_responses(now);
         self.core.handle_timers(now);
@@ -161,6 +170,15 @@ impl Driver {
         self.core_timer.request_wakeup(now.monotonic, self.core.get_deadline(), context);
         self.write_timer.request_wakeup(now.monotonic, self.connections.get_write_time(), context);
         Poll::Pending
+    }
+
+    fn receive_resolutions(&mut self, now: Now, context: &mut Context) {
+        while !self.resolutions.is_empty()
+            && let Poll::Ready(Some((endpoint, addresses))) = self.resolutions.poll_next_unpin(context)
+        {
+            self.core.handle_resolution(now, &endpoint, &addresses);
+            self.apply_effects(now);
+        }
     }
 
     fn cancel_abandoned_operations(&mut self, now: Now) {
@@ -270,8 +288,12 @@ impl Driver {
                 );
             }
             Effect::Close { connection } => self.connections.close_connection(connection),
-            Effect::ChangeAddress { connection, is_dial_only } => {
-                self.connections.change_address(now, &mut self.core, connection, is_dial_only)
+            Effect::Resolve { endpoint } => {
+                self.resolutions.push(Box::pin(async {
+                    let addresses = resolve_address(&endpoint).await.unwrap_or_default();
+                    (endpoint, addresses)
+                }));
+                self.waker.wake_by_ref();
             }
             Effect::Finished { operation, result, attempts } => {
                 let recipient = self
@@ -289,6 +311,7 @@ impl Driver {
         let is_remote = node.zip(self.config.zone.as_ref()).is_some_and(|(node, zone)| node.zone != *zone);
         let settings = ConnectionSettings {
             address,
+            host_name: self.core.find_host_name(connection).map(str::to_owned),
             node_id,
             cluster_id: self.cluster_id.clone(),
             seed_endpoints: self.seed_endpoints.clone(),

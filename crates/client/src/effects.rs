@@ -23,7 +23,7 @@ pub struct ConnectionId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
     /// Requests for this connection follow at once; the host queues them while it dials.
-    /// `node` is `None` for a seed endpoint.
+    /// `node` is `None` for an endpoint. If its `address` has a host name, the host dials only the first IP address.
     Connect {
         connection: ConnectionId,
         address: String,
@@ -37,12 +37,10 @@ pub enum Effect {
     Close {
         connection: ConnectionId,
     },
-    /// The endpoint at this connection fails operations, or is silent. If its host name has another IP address, the host ends the
-    /// connection with [`Disconnect::Lost`], and prefers that address for the next dial.
-    ChangeAddress {
-        connection: ConnectionId,
-        /// Whether the connection stays if it has completed its handshake.
-        is_dial_only: bool,
+    /// The host passes the addresses of this `host:port` to [`crate::ClientCore::handle_resolution`]. It reports no
+    /// failure, and may ignore the effect: the endpoint then keeps its peers.
+    Resolve {
+        endpoint: String,
     },
     /// Emitted exactly once per submitted operation.
     Finished {

@@ -21,15 +21,16 @@ use crate::effects::Disconnect;
 /// For the registry, for each name, and for the answers of the other endpoints.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns the cluster of `address`, if [`confirm_cluster`] accepts it.
+/// Returns the cluster at `address` of `endpoint`, if [`confirm_cluster`] accepts it.
 pub(crate) async fn identify_seed(
+    endpoint: &str,
     address: &str,
     endpoints: &[String],
     options: &DialOptions,
 ) -> Result<ClusterId, Disconnect> {
     let connection = dial(address, &Hello::new(None, None), options).await;
-    let connection = connection.map_err(|error| classify_dial_error(address, &error))?;
-    confirm_cluster(address, connection, endpoints, options).await.map_err(|error| match error.code {
+    let connection = connection.map_err(|error| classify_dial_error(endpoint, &error))?;
+    confirm_cluster(endpoint, connection, endpoints, options).await.map_err(|error| match error.code {
         ErrorCode::RetryLater => Disconnect::NeverConnected(error.message),
         _ => Disconnect::Refused(error),
     })

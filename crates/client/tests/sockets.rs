@@ -229,6 +229,14 @@ async fn redial_address_at_which_other_node_has_answered() {
     assert_eq!(client.put_object(build_put(7)).await.unwrap().version, 7);
 }
 
+/// The node listens on 127.0.0.1 alone, and most hosts resolve `localhost` to `::1` first.
+#[tokio::test]
+async fn connect_to_endpoint_with_host_name() {
+    let mut config = start_nodes(&[Behavior::Serve]).await;
+    config.core.endpoints[0] = config.core.endpoints[0].replace("127.0.0.1", "localhost");
+    assert_eq!(Client::new(config).unwrap().put_object(build_put(7)).await.unwrap().version, 7);
+}
+
 #[tokio::test]
 async fn resolve_names_of_nodes_before_they_are_dialed() {
     let behaviors = [&[Behavior::Serve][..], &[Behavior::HaveHostName; 12]].concat();

@@ -220,7 +220,7 @@ impl World {
                 }
             }
             Effect::Close { connection } => drop(state.connections.remove(&connection)),
-            Effect::ChangeAddress { .. } => {}
+            Effect::Resolve { .. } => {}
             Effect::Finished { operation, result, attempts } => {
                 let node = state.host;
                 match state.callers.remove(&operation).expect("an operation finishes once") {

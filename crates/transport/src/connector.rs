@@ -1,11 +1,11 @@
-//! Chooses among the IP addresses of a host name.
+//! Chooses among the IP addresses of a host name, for a caller that has one connection to it, such as to a node.
 //!
 //! A client closes a silent dial long before the dial's own timeouts. A silent address must therefore neither delay the
 //! others, nor come first in the next dial.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -29,7 +29,7 @@ pub async fn connect_addresses(mut addresses: Vec<SocketAddr>) -> io::Result<Tcp
     {
         let mut attempts = UNCONFIRMED_ATTEMPTS.lock().expect("no holder panics");
         attempts.retain(|_, started_at| started_at.elapsed() < DEMOTION_TIME);
-        sort_addresses(&mut addresses, &attempts);
+        addresses.sort_by_key(|address| attempts.get(address));
     }
     let (mut addresses, mut connections) = (addresses.into_iter(), JoinSet::new());
     let mut last_error = io::Error::other("the host name resolves to no IP address");
@@ -52,36 +52,6 @@ pub async fn connect_addresses(mut addresses: Vec<SocketAddr>) -> io::Result<Tcp
             () = tokio::time::sleep(ATTEMPT_DELAY), if addresses.len() > 0 => {}
         }
     }
-}
-
-/// Two failures may be those of a zone, whose addresses tend to share a prefix. Each hung one would cost a timeout.
-fn sort_addresses(addresses: &mut [SocketAddr], attempts: &BTreeMap<SocketAddr, Instant>) {
-    addresses.sort_by_key(|address| attempts.get(address));
-    if let [.., previous, latest] = *addresses
-        && attempts.contains_key(&previous)
-    {
-        addresses.sort_by_key(|address| {
-            (attempts.get(address), count_common_prefix_bits(address.ip(), latest.ip()))
-        });
-    }
-}
-
-fn count_common_prefix_bits(left: IpAddr, right: IpAddr) -> u32 {
-    match (left, right) {
-        (IpAddr::V4(left), IpAddr::V4(right)) => (left.to_bits() ^ right.to_bits()).leading_zeros(),
-        (IpAddr::V6(left), IpAddr::V6(right)) => (left.to_bits() ^ right.to_bits()).leading_zeros(),
-        _ => 0,
-    }
-}
-
-/// Puts `remote_address` last in later dials. Returns whether `address`, a `host:port`, is known to resolve to another.
-pub fn demote_address(address: &str, remote_address: SocketAddr) -> bool {
-    let has_alternative = crate::find_cached_addresses(address)
-        .is_ok_and(|addresses| addresses.iter().any(|&other| other != remote_address));
-    if has_alternative {
-        record_attempt(remote_address);
-    }
-    has_alternative
 }
 
 fn record_attempt(address: SocketAddr) {
@@ -125,28 +95,6 @@ mod tests {
         for _ in 0..2 {
             assert_eq!(connect_and_get_peer(&addresses).await, addresses[1]);
             record_handshake(addresses[1]);
-        }
-    }
-
-    #[tokio::test]
-    async fn leave_subnet_after_two_addresses_complete_no_handshake() {
-        let listeners = ["127.0.5.1:0", "127.0.5.2:0", "127.0.5.3:0", "127.0.6.1:0"]
-            .map(|address| std::net::TcpListener::bind(address).unwrap());
-        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
-        for index in [0, 1, 3, 2, 0] {
-            assert_eq!(connect_and_get_peer(&addresses).await, addresses[index]);
-        }
-    }
-
-    #[tokio::test]
-    async fn leave_demoted_address_only_if_name_has_another() {
-        let refusing = TcpListener::bind("127.0.0.4:0").await.unwrap();
-        let live = TcpListener::bind("127.0.0.4:0").await.unwrap();
-        let addresses = [refusing.local_addr().unwrap(), live.local_addr().unwrap()];
-        for (index, address) in addresses.into_iter().enumerate() {
-            assert_eq!(demote_address(&address.to_string(), addresses[0]), index == 1);
-            assert_eq!(connect_and_get_peer(&addresses).await, address);
-            record_handshake(address);
         }
     }
 }

@@ -25,7 +25,7 @@ pub use connection::{
     Connection, DialOptions, Handshake, ReadHalf, Stream, WriteHalf, accept, accept_handshake, accept_stream,
     dial, dial_frame_socket, dial_stream,
 };
-pub use connector::{connect_addresses, demote_address};
+pub use connector::connect_addresses;
 pub use error::TransportError;
 pub use frame_reader::FrameReader;
 pub use frame_socket::{FrameSocket, Received, SocketBuffers};

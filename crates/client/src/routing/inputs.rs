@@ -64,7 +64,6 @@ impl Router {
         }
         let is_redirect =
             matches!(response.result, Err(Rejection::NotLeader { .. } | Rejection::WrongShard(_)));
-        let is_refusal = self.is_proxied() && response.result.as_ref().err() == Some(&PROXY_REFUSAL);
         match (copy, response.result) {
             (Some(copy), _) if copy.is_probe && !is_redirect => {
                 self.record_service(copy, is_from_leader);
@@ -79,9 +78,6 @@ impl Router {
                 self.repeat_proxy_calls(peer)
             }
             (None, _) => {}
-        }
-        if is_refusal {
-            self.change_proxy_address(peer, true);
         }
         self.resume_peer_waiters(peer);
     }
@@ -134,25 +130,14 @@ impl Router {
         let has_long_read = copies.any(|(_, copy)| self.calls[copy.call].request.may_be_long_read());
         drop(copies);
         match self.peers.check_health(&mut self.core_context, peer, has_long_read) {
-            // A dial has been silent for `reconnect_after`.
-            Some(Escalation::Ping)
-                if self.peers[peer].suspect_since.is_some() && self.peers[peer].established_at.is_none() =>
-            {
-                self.change_dial_address(peer)
-            }
-            None if self.is_address_change_overdue(peer) => self.change_silent_proxy_address(peer),
             None | Some(Escalation::Ping) => {}
             Some(Escalation::Suspect) => {
                 self.suspect_idle_endpoints(peer);
                 // The copies stay outstanding, because the node may only be paused.
                 self.copies.list_peer_copies(peer).into_iter().for_each(|(_, copy)| self.fail_over(copy));
                 self.resume_peer_waiters(peer);
-                self.change_silent_proxy_address(peer);
             }
-            Some(Escalation::Close) => {
-                self.request_address_change(peer);
-                self.close_peer(peer);
-            }
+            Some(Escalation::Close) => self.close_peer(peer),
         }
         if self.peers.is_suspect(peer) {
             self.release_abandoned_copies(peer);
@@ -222,7 +207,8 @@ impl Router {
         let has_failed =
             matches!(find_proxy_error(&reply), Some(ErrorCode::RetryLater | ErrorCode::OutcomeUnknown));
         if has_failed {
-            self.handle_proxy_failure(copy);
+            // The proxy may be cut off from that shard, or its own path congested.
+            self.leave_proxy(copy.peer);
         }
         self.record_service(copy, is_from_leader);
         if !has_failed {
@@ -305,7 +291,7 @@ impl Router {
     fn handle_overload(&mut self, copy: RequestCopy, retry_after_ms: u32) {
         self.finish_search(self.calls[copy.call].route_key);
         let now = self.get_time();
-        let mut message = format!("{} is overloaded", self.peers[copy.peer].address);
+        let mut message = format!("{} is overloaded", self.peers[copy.peer].describe_address());
         if self.calls[copy.call].request.find_catalog_query().is_some() {
             message += ", or does not reach the controller";
         }

@@ -9,6 +9,7 @@ pub(crate) mod call;
 mod copies;
 mod dispatch;
 mod endpoints;
+mod host_names;
 mod inputs;
 mod map_fetch;
 mod map_refresh;

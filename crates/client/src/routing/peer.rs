@@ -1,5 +1,6 @@
 //! The state of the connection to one node.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use zonemeta_protocol::{Error, MonotonicTime, NodeInfo};
@@ -14,10 +15,15 @@ use crate::timer_wheel::TimerKey;
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(20);
 const MAX_SLOW_SILENCE: Duration = Duration::from_secs(1);
 
-/// A node or a seed endpoint.
+/// A node, or one IP address of an endpoint.
 #[derive(Default)]
 pub(super) struct Peer {
+    /// `host:port`, as configured or registered.
     pub address: String,
+    /// Into `Peers::host_names`, if `address` is an endpoint with a host name.
+    pub name_index: Option<usize>,
+    /// Set once that name has resolved.
+    pub socket_address: Option<SocketAddr>,
     pub node: Option<NodeInfo>,
     pub zone_index: usize,
     pub connection: Option<ConnectionId>,
@@ -41,12 +47,6 @@ pub(super) struct Peer {
     pub next_background_dial_at: MonotonicTime,
     /// Orders the pings of suspect endpoints.
     pub probed_at: MonotonicTime,
-    /// For a proxy: when the latest series of failures began, and when one may next change its IP address.
-    pub address_change_times: Option<(MonotonicTime, MonotonicTime)>,
-    /// For a proxy: when its suspicion may next change its IP address under congestion, or interrupt a call again.
-    pub next_silence_change_at: MonotonicTime,
-    /// For a seed: how long a dial must be silent before it changes its IP address. Zero after an answer.
-    pub min_dial_duration: Duration,
     pub outstanding_count: u32,
     /// The unanswered copies of finished calls that still count toward the window.
     pub abandoned_count: u32,
@@ -96,9 +96,16 @@ impl Peer {
         }
     }
 
+    pub fn describe_address(&self) -> String {
+        match self.socket_address {
+            Some(socket_address) => format!("{} ({})", self.address, socket_address.ip()),
+            None => self.address.clone(),
+        }
+    }
+
     /// Describes why a request to this peer has no answer.
     pub fn describe_state(&self) -> String {
-        let address = &self.address;
+        let address = self.describe_address();
         match self.disconnect.as_deref() {
             Some(Disconnect::NeverConnected(reason)) => format!("cannot connect to {address}: {reason}"),
             Some(Disconnect::Refused(error)) => format!("cannot connect to {address}: {}", error.message),

@@ -3,12 +3,14 @@
 //! Silence leads to a ping, then to suspicion, then to a closed connection. Each timeout is a setting plus a
 //! multiple of the observed round trip, so a slow network causes none of the three.
 
+use std::net::SocketAddr;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use rand::RngExt;
 use zonemeta_protocol::{ErrorCode, MonotonicTime, NodeInfo, Request, RequestBody, Response};
 
+use super::host_names::{FAILURE_REFRESH_INTERVAL, HostName, REFRESH_INTERVAL};
 use super::peer::Peer;
 use super::zone::Zone;
 use crate::effects::{ConnectionId, CoreContext, Disconnect, Effect, Timer};
@@ -49,6 +51,7 @@ pub(super) enum Escalation {
 pub(super) struct Peers {
     peers: Vec<Peer>,
     zones: Vec<Zone>,
+    pub host_names: Vec<HostName>,
     /// Of the latest operation.
     pub attempt_timeout: Duration,
     pub are_proxies: bool,
@@ -77,6 +80,7 @@ impl Peers {
         Peers {
             peers: Vec::new(),
             zones: Vec::new(),
+            host_names: Vec::new(),
             attempt_timeout: Duration::ZERO,
             are_proxies: false,
             dial_count: 0,
@@ -95,6 +99,42 @@ impl Peers {
         });
         self.peers.push(Peer { address, node, zone_index, ..Peer::default() });
         PeerIndex(self.peers.len() as u32 - 1)
+    }
+
+    pub fn add_endpoint(&mut self, endpoint: &str) -> PeerIndex {
+        let index = self.add_peer(endpoint.to_owned(), None);
+        if endpoint.parse::<SocketAddr>().is_err() {
+            self[index].name_index = Some(self.host_names.len());
+            self.host_names.push(HostName::new(endpoint.to_owned(), index));
+        }
+        index
+    }
+
+    /// Returns a peer for `socket_address` of the host name of `sibling`. It overwrites `spare_peer`, which must be closed.
+    pub fn add_address(
+        &mut self,
+        sibling: PeerIndex,
+        socket_address: SocketAddr,
+        spare_peer: Option<PeerIndex>,
+    ) -> PeerIndex {
+        let (address, name_index) = (self[sibling].address.clone(), self[sibling].name_index);
+        let index = spare_peer.unwrap_or_else(|| self.add_peer(String::new(), None));
+        let (zone_index, socket_address) = (self[index].zone_index, Some(socket_address));
+        self.zones[zone_index] = Zone::default();
+        self[index] = Peer { address, name_index, socket_address, zone_index, ..Peer::default() };
+        index
+    }
+
+    /// See [`HostName::request_resolution`]. Does nothing for a node or a listed IP address.
+    pub fn refresh_host_name(
+        &mut self,
+        core_context: &mut CoreContext,
+        index: PeerIndex,
+        min_interval: Duration,
+    ) {
+        if let Some(name_index) = self[index].name_index {
+            self.host_names[name_index].request_resolution(core_context, min_interval);
+        }
     }
 
     /// Returns the peer of `connection`, unless the connection has ended.
@@ -173,6 +213,7 @@ impl Peers {
             self.send_ping(core_context, index);
             core_context.window.silence = silence;
         }
+        self.refresh_host_name(core_context, index, FAILURE_REFRESH_INTERVAL);
     }
 
     /// Probes the peer when its zone has the capacity. `route_key` is resumed then, or when the probe ends.
@@ -311,7 +352,7 @@ impl Peers {
         let zone = &mut self.zones[peer.zone_index];
         (zone.failure_count, zone.answered_at) = (0, now);
         if peer.established_at.is_none() {
-            (peer.established_at, peer.min_dial_duration) = (Some(now), Duration::ZERO);
+            peer.established_at = Some(now);
             zone.finish_dial(index);
         }
         if peer.suspect_since.take().is_some() {
@@ -441,6 +482,7 @@ impl Peers {
         core_context.window.silence.record_request(now, self[index].zone_index);
         self[index].last_sent_at = now;
         core_context.effects.push_back(Effect::Send { connection, request });
+        self.refresh_host_name(core_context, index, REFRESH_INTERVAL);
         if self[index].silent_since.is_none() {
             self[index].silent_since = Some(now);
             self.set_timer(core_context, index, now + self.ping_after);
@@ -454,8 +496,10 @@ impl Peers {
         let timeout = self.suspect_after + 2 * self.get_round_trip(core_context, index);
         self.get_zone(index).start_dial(index, core_context.now.monotonic + timeout);
         let connection = ConnectionId(self.dial_count << 32 | u64::from(index.0));
-        let (address, node) = (self[index].address.clone(), self[index].node.clone());
-        core_context.effects.push_back(Effect::Connect { connection, address, node });
+        let peer = &self[index];
+        let address = peer.socket_address.map_or_else(|| peer.address.clone(), |address| address.to_string());
+        core_context.effects.push_back(Effect::Connect { connection, address, node: peer.node.clone() });
+        self.refresh_host_name(core_context, index, Duration::ZERO);
         *self[index].connection.insert(connection)
     }
 

@@ -72,25 +72,48 @@ pub(super) struct Routes {
     pub stale_positions: Vec<Position>,
     routes: FxHashMap<RouteKey, Route>,
     seeds: Vec<PeerIndex>,
+    are_seeds_shuffled: bool,
     /// Counts the draws of any node, from a random start.
     draw_number: Option<usize>,
 }
 
 impl Routes {
     pub fn new(core_context: &mut CoreContext, peers: &mut Peers, endpoints: &[String]) -> Routes {
-        let seeds: Vec<_> = endpoints.iter().map(|address| peers.add_peer(address.clone(), None)).collect();
+        let seeds: Vec<_> = endpoints.iter().map(|address| peers.add_endpoint(address)).collect();
         let mut members = seeds.clone();
-        if members.len() > MAX_ORDERED_SEED_COUNT {
+        let are_seeds_shuffled = members.len() > MAX_ORDERED_SEED_COUNT;
+        if are_seeds_shuffled {
             members.shuffle(&mut core_context.random);
         }
         let routes = Route::new(members).map(|route| (RouteKey::AnyNode, route)).into_iter().collect();
-        Routes { map: None, stale_positions: Vec::new(), routes, seeds, draw_number: None }
+        Routes {
+            map: None,
+            stale_positions: Vec::new(),
+            routes,
+            seeds,
+            are_seeds_shuffled,
+            draw_number: None,
+        }
     }
 
     /// Call when an endpoint has answered as a proxy. Proxies are always listed in order of preference.
     pub fn restore_seed_order(&mut self) {
-        if self.seeds.len() > MAX_ORDERED_SEED_COUNT {
+        if self.are_seeds_shuffled {
             self.routes.extend(Route::new(self.seeds.clone()).map(|route| (RouteKey::AnyNode, route)));
+        }
+    }
+
+    /// Puts `new_peers`, which is not empty, at the position of `old_peers` among the endpoints.
+    pub fn replace_seeds(&mut self, old_peers: &[PeerIndex], new_peers: &[PeerIndex]) {
+        let route = self.routes.get_mut(&RouteKey::AnyNode).expect("the client has an endpoint");
+        for members in [&mut self.seeds, &mut route.members] {
+            // The peers of a name are adjacent. The route lacks those of a registered address.
+            if let Some(start) = members.iter().position(|&peer| peer == old_peers[0]) {
+                members.splice(start..start + old_peers.len(), new_peers.iter().copied());
+            }
+        }
+        if !route.members.contains(&route.leader) && old_peers.contains(&route.leader) {
+            route.leader = route.members[0];
         }
     }
 

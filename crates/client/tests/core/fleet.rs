@@ -237,7 +237,7 @@ impl Fleet {
         while let Some(effect) = self.clients[index].core.poll_effect() {
             match effect {
                 Effect::Connect { .. } | Effect::Close { .. } => self.queue_packets(3),
-                Effect::ChangeAddress { .. } => {}
+                Effect::Resolve { .. } => {}
                 Effect::Send { connection, request } => {
                     self.send_message(Event::Request(index, connection, request.into()))
                 }

@@ -1,6 +1,7 @@
 //! Three nodes, two shards and virtual time. The harness answers pings; tests answer everything else.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ pub const OVERLOADED: Rejection = Rejection::Overloaded { retry_after_ms: 0 };
 
 #[derive(Debug)]
 pub struct Sent {
-    /// `n` for the endpoint `endpoint:n`, and 0 for any other seed endpoint.
+    /// `n` for the endpoint `endpoint:n` or the address `192.0.2.1:n`, and 0 for any other seed endpoint.
     pub node: u16,
     pub connection: ConnectionId,
     /// A `Relay` appears as the `Shard` request that it carries.
@@ -39,12 +40,11 @@ pub struct Harness {
     pub now_ms: u64,
     /// These nodes do not answer pings.
     pub silent_nodes: BTreeSet<u16>,
-    /// These complete no handshake.
-    pub hung_handshakes: BTreeSet<u16>,
     /// These reject pings.
     pub cut_off_proxies: BTreeSet<u16>,
-    /// The proxies to which every endpoint's name resolves, in order of preference, if there are several.
-    pub resolved_proxies: VecDeque<u16>,
+    /// The proxies to which every endpoint's name resolves, in order of preference. If empty, no resolution succeeds.
+    pub resolved_proxies: Vec<u16>,
+    pub resolution_count: u32,
     /// Reported with every answer.
     pub congested_node: Option<NodeId>,
     pub requests: VecDeque<Sent>,
@@ -61,9 +61,9 @@ impl Harness {
             core: ClientCore::new(settings, 1),
             now_ms: 1000,
             silent_nodes: BTreeSet::new(),
-            hung_handshakes: BTreeSet::new(),
             cut_off_proxies: BTreeSet::new(),
-            resolved_proxies: VecDeque::new(),
+            resolved_proxies: Vec::new(),
+            resolution_count: 0,
             congested_node: None,
             requests: VecDeque::new(),
             results: VecDeque::new(),
@@ -231,16 +231,18 @@ impl Harness {
                 Effect::Connect { connection, node, address } => {
                     let seed_number =
                         address.strip_prefix("endpoint:").map_or(0, |port| port.parse().unwrap());
-                    let seed_number = self.resolved_proxies.front().copied().unwrap_or(seed_number);
+                    let seed_number = match address.parse::<SocketAddr>() {
+                        Ok(address) => address.port(),
+                        Err(_) => self.resolved_proxies.first().copied().unwrap_or(seed_number),
+                    };
                     self.connections.insert(connection, node.map_or(seed_number, |node| node.id.0));
                 }
                 Effect::Close { connection } => drop(self.connections.remove(&connection)),
-                Effect::ChangeAddress { .. } if self.resolved_proxies.is_empty() => {}
-                Effect::ChangeAddress { connection, is_dial_only: true }
-                    if !self.hung_handshakes.contains(&self.connections[&connection]) => {}
-                Effect::ChangeAddress { connection, .. } => {
-                    self.resolved_proxies.rotate_left(1);
-                    self.core.handle_disconnect(self.get_now(), connection, Disconnect::Lost);
+                Effect::Resolve { endpoint } => {
+                    self.resolution_count += 1;
+                    let build_address = |&proxy| SocketAddr::from(([192, 0, 2, 1], proxy));
+                    let addresses = Vec::from_iter(self.resolved_proxies.iter().map(build_address));
+                    self.core.handle_resolution(self.get_now(), &endpoint, &addresses);
                 }
                 Effect::Finished { operation, result, attempts } => {
                     self.last_finished_id = Some(operation);

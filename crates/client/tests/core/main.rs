@@ -7,6 +7,7 @@ mod failover;
 mod fleet;
 mod garbage;
 mod harness;
+mod host_names;
 mod hot_keys;
 mod map;
 mod outcomes;
