@@ -10,7 +10,7 @@ code looked for the others in `5320919e`, by reading and by text counts. **None 
 | Typed states for a replica's data and a follower's progress | The flag `is_installing`, on 64 lines of 22 files, and all ten predicates such as `is_caught_up` and `is_voter_current`. "Current" still means both "not rolled back" and "not lagging". `replica/invariants.rs` asserts how the parts relate, as in 0.3.0 | None was expected to end |
 | Node-wide duties outside `Worker`; one interface for rollback protection | 21 lines test for worker 0, against 17 in 0.3.0. `Worker` has methods in 30 files and `Replica` in 35, against 26 and 32. Rollback checks, suspensions, witnesses and the new boot marker are separate types | None was expected to end |
 | One memory pool with reservations | Separate budgets in `objects/memory.rs`, `node/admission`, `http`, `client` and `transport`, and the catalog's share. Their sum can exceed a small node's limit | [`exceed_memory_with_full_catalog`](bugs/catalog-exceeds-memory-limit.md) and [`exceed_charged_memory_with_locations`](bugs/garbage-listings-exceed-proxy-memory.md). A pool alone would not bound [incomplete frames](bugs/small-requests-exceed-memory-limit.md), which need credits in the protocol |
-| One client peer per IP address | One connection per name, which `Effect::ChangeAddress` moves among its addresses (`client/routing/endpoints.rs`) | [`try_hung_addresses`](bugs/hung-addresses-tried-in-turn.md), [`interrupt_every_slow_handshake`](bugs/slow-handshake-never-completes.md) and [`stay_at_partly_connected_proxy`](bugs/healthy-proxy-interrupts-commands.md). Listing proxies by address avoids all three |
+| One client peer per IP address | [Built](client-peers.md) after this review. The rotation among a name's addresses is removed | None |
 
 **Result.** Eight of the 13 are gone: seven with version 5, and the lossy voter's. Five remain, each with its test in the [known issues](../docs/known-issues.md). None of the five loses data or gives a wrong answer.
 The client peers and the memory pool are the two changes that users would notice.

@@ -16,3 +16,5 @@ The reproducing script then saw 5.9 to 7.2 s with nine proxies.
 From 3 to 10 s after all proxies begin to refuse, the commands of a client with other calls can time out.
 
 **Tests.** `leave_failed_address_despite_command_while_other_calls_wait`, `leave_second_cut_off_address_despite_interrupted_command` and `interrupt_command_once_while_all_addresses_refuse_other_calls`.
+
+**Replaced.** The Rust client now has [one peer per address](../client-peers.md), which removed the changes of address that this page describes. `crates/client/tests/core/host_names.rs` has today's tests.

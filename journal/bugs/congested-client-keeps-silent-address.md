@@ -16,5 +16,6 @@ Now only a call that has lost a copy counts.
 
 **Tests.** `leave_second_silent_address_under_congestion`, the test after it, and `leave_silent_address_after_its_name_gains_another`.
 
-**Still open.** A second proxy that goes silent before it answers a repeated call looks like one that sends a large response. The client stays for that call's timeout, from 5 to 15 s.
-`known_issue_stay_at_second_silent_address_with_repeated_call` shows that.
+**What remained.** A second proxy that goes silent before it answers a repeated call looks like one that sends a large response. The client stays for that call's timeout, from 5 to 15 s.
+
+**Replaced.** The Rust client now has [one peer per address](../client-peers.md), which removed the changes of address that this page describes. `crates/client/tests/core/host_names.rs` has today's tests.

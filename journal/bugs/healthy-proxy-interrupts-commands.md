@@ -8,6 +8,8 @@
 
 **Fix.** Only a refusal or silence interrupts a command. All 18,144 commands of the same script then succeeded.
 
-**Cost.** Overlapping commands again keep a client at a proxy that reaches only some shards, because it has one connection per name. `known_issue_stay_at_partly_connected_proxy_during_command` shows that.
+**Cost.** Overlapping commands again keep a client at a proxy that reaches only some shards, because it has one connection per name.
 
 **Test.** `keep_connection_of_command_while_operations_time_out_at_healthy_proxies`.
+
+**Replaced.** The Rust client now has [one peer per address](../client-peers.md), which removed the changes of address that this page describes. `crates/client/tests/core/host_names.rs` has today's tests.

@@ -13,4 +13,6 @@ After one failure the resolver's order still applies, so that clients do not all
 
 **Tests.** `leave_subnet_after_two_addresses_complete_no_handshake` and `test_leave_a_subnet_after_two_of_its_addresses_fail`.
 
-**Still open.** Where no prefix tells hung addresses from healthy ones, each still costs a timeout. Six take the Rust client 20 s in virtual time, in `known_issue_try_hung_addresses_of_one_subnet_in_turn`.
+**What remained.** Where no prefix tells hung addresses from healthy ones, each still costs a timeout. Six take the Rust client 20 s in virtual time.
+
+**Replaced.** The Rust client now has [one peer per address](../client-peers.md), which removed the changes of address that this page describes. `crates/client/tests/core/host_names.rs` has today's tests.

@@ -41,3 +41,5 @@ A congested client [needs 5 s](congested-client-keeps-silent-address.md).
 **Cost.** While a shard is unavailable everywhere, a client with such a name reconnects about once per timeout. Its other writes that wait for that shard then end in `outcome_unknown` instead of `retry_later`.
 
 **Test.** `change_address_of_one_name_after_timeout_at_proxy_but_not_after_rejection`.
+
+**Replaced.** The Rust client now has [one peer per address](../client-peers.md), which removed the changes of address that this page describes. `crates/client/tests/core/host_names.rs` has today's tests.

@@ -13,5 +13,6 @@ A seed's connection stays after its handshake, because a large page of the map c
 
 **Tests.** `leave_hung_address_of_one_name_before_first_answer` and `keep_address_of_seed_during_slow_first_page`.
 
-**Still open.** The client has one dial per endpoint at a time, so two hung addresses take 8.8 s in virtual time, beyond the default timeout of 5 s.
-`known_issue_exceed_first_timeout_at_two_hung_addresses_of_one_name` shows that.
+**What remained.** The client has one dial per endpoint at a time, so two hung addresses take 8.8 s in virtual time, beyond the default timeout of 5 s.
+
+**Replaced.** The Rust client now has [one peer per address](../client-peers.md), which removed the changes of address that this page describes. `crates/client/tests/core/host_names.rs` has today's tests.

@@ -14,5 +14,6 @@
 
 **Test.** `complete_slow_handshake_with_seed_of_one_name`.
 
-**Still open.** A client that knows its endpoint to be proxies interrupts every dial after 3 s, as it did before that fix. Longer dials would delay its failover and its recovery after a partition.
-`known_issue_interrupt_every_slow_handshake_with_known_proxies_of_one_name` shows that in virtual time.
+**What remained.** A client that knows its endpoint to be proxies interrupts every dial after 3 s, as it did before that fix. Longer dials would delay its failover and its recovery after a partition.
+
+**Replaced.** The Rust client now has [one peer per address](../client-peers.md), which removed the changes of address that this page describes. `crates/client/tests/core/host_names.rs` has today's tests.
