@@ -60,6 +60,37 @@ pub fn check_change_feed(
     Ok(())
 }
 
+/// Requires that each change with a record is dated within the call of a write that can have caused it. `origin_ms` is the true Unix time
+/// at which the history's monotonic time is 0.
+pub fn check_commit_times(
+    bucket: &str,
+    history: &BucketHistory,
+    changes: &ChangesByKey<'_>,
+    origin_ms: u64,
+    max_clock_error_ms: u64,
+) -> Result<(), String> {
+    let keys = collect_steps(&history.calls)?;
+    for (&(_, key, _), changes) in changes.iter().filter(|(id, _)| id.0 == bucket) {
+        let Some(key_history) = keys.get(key).filter(|history| !history.has_unresolved_write) else {
+            continue;
+        };
+        // A lifecycle rule can cause the same deletion as a later write that finds nothing.
+        for change in changes.iter().filter(|change| change.record.is_some()) {
+            let causes = Vec::from_iter(key_history.steps.iter().filter(|step| is_caused_by(change, step)));
+            let includes_change = |step: &&Step<'_>| {
+                let [invoked_ms, completed_ms] =
+                    [step.invoked_at, step.completed_at].map(|time| origin_ms + time.0 / 1_000_000);
+                (invoked_ms - max_clock_error_ms..=completed_ms + max_clock_error_ms)
+                    .contains(&change.committed_at.0)
+            };
+            if !causes.is_empty() && !causes.iter().any(includes_change) {
+                return Err(format!("committed_at of {change:?} is outside the calls of {causes:?}"));
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Whether the committed write `step` can have caused `change`.
 pub(super) fn is_caused_by(change: &Change, step: &Step<'_>) -> bool {
     let Observation::Write { mutation, result: WriteResult::Committed { version, revision }, .. } =

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use zonemeta_checker::{
-    BucketContents, check_change_feed, check_garbage_holds, check_object_model, get_request_id, group_changes,
+    BucketContents, check_change_feed, check_commit_times, check_garbage_holds, check_object_model,
+    get_request_id, group_changes,
 };
 use zonemeta_client::Options;
 use zonemeta_protocol::{
@@ -13,7 +14,8 @@ use zonemeta_protocol::{
 
 use super::operations::build_write;
 use super::{EXPIRING_BUCKET, RECREATED_BUCKET, UPDATED_BUCKET};
-use crate::time::{Nanos, SECOND};
+use crate::faults::MAX_CLOCK_ERROR_MS;
+use crate::time::{Nanos, ORIGIN_WALL_MS, SECOND};
 use crate::world::{CheckResult, World};
 
 const OPERATION_TIMEOUT: Nanos = 15 * SECOND;
@@ -54,6 +56,15 @@ impl World {
             // Faults can delay the upgrade of a node until the end of the run.
             history.upgraded_at.0 = self.scenario.upgrade_time.map_or(0, |_| u64::MAX);
             history.final_contents = contents.clone();
+            if let Some(pages) = &change_pages {
+                check_commit_times(
+                    name,
+                    history,
+                    &group_changes(pages),
+                    ORIGIN_WALL_MS,
+                    2 * MAX_CLOCK_ERROR_MS,
+                )?;
+            }
             if name == EXPIRING_BUCKET {
                 // The reference model has no expiry.
                 change_pages.iter().try_for_each(|pages| self.check_expiries(index, pages, expired_until))?;
