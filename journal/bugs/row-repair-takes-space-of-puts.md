@@ -7,7 +7,7 @@ The repair ended, and the space returned. It does not happen in every run.
 
 **Cause.** The repair was paced by write pressure and `--max-repair-mib-s`, but not by free space. The rows that it replaces keep their space until merges have rewritten their tables.
 
-**Fix** ([`space.rs`](../../crates/node/src/worker/space.rs)). Per second, a node fetches at most a quarter of the space that puts may still take, so the repair slows until merges keep up.
+**Fix** ([`space.rs`](../../crates/node/src/duties/space.rs)). Per second, a node fetches at most a quarter of the space that puts may still take, so the repair slows until merges keep up.
 It always allows an eighth of a margin, because a partition with a damaged run is not merged. Pausing might therefore never end. No row is erased before its replacement has arrived.
 
 **Failed attempt.** Leaving one margin unused, with a sixteenth of it as the lowest rate, refused no put. But none of three repairs ended within 60 s.

@@ -47,7 +47,7 @@ pub enum Input {
     /// From [`Effect::Forward`].
     Migration(Box<crate::worker::MigratingShard>),
     /// From [`Effect::Forward`].
-    Report(Box<crate::worker::ReportMessage>),
+    Report(Box<crate::duties::ReportMessage>),
     OperationResult(Result<Output, Error>),
 }
 

@@ -146,7 +146,7 @@ impl PeerFrame {
                 messages.into_iter().map(build_part).collect()
             }
             FrameBody::Probe(probe) => vec![(usize::from(probe.worker_index) % worker_count, self)],
-            body => vec![(0, PeerFrame(body))],
+            body => vec![(crate::DUTY_WORKER_INDEX, PeerFrame(body))],
         }
     }
 }

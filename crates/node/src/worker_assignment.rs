@@ -43,7 +43,7 @@ impl WorkerAssignment {
         };
         let mut shards: Vec<_> = map.shards.iter().filter_map(compute_order).collect();
         shards.sort_unstable();
-        // Worker 0 also runs the controller and the catalog, so it is the last to get a remainder.
+        // Worker 0 also runs the controller and the node's duties, so it is the last to get a remainder.
         let worker_indexes =
             shards.into_iter().map(|(.., id)| id).zip((0..worker_count).cycle().skip(1)).collect();
         WorkerAssignment {
@@ -120,7 +120,7 @@ impl WorkerAssignment {
             | RequestBody::GetRecoveryState
             | RequestBody::StoreRecoveryFence(_)
             | RequestBody::AnnounceNodes(_)
-            | RequestBody::GetCachedBucket { .. } => 0,
+            | RequestBody::GetCachedBucket { .. } => crate::DUTY_WORKER_INDEX,
         }
     }
 }

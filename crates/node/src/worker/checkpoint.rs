@@ -56,7 +56,7 @@ impl Worker {
         self.log.record_restatement(self.context.log_buffer.len() - start_offset);
         if is_first_part {
             self.restate_suspensions();
-            self.write_fences();
+            self.run_duty(|duties, worker| duties.fence_log.write_fences(worker));
         }
         self.write_witnesses();
     }

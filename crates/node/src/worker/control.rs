@@ -1,81 +1,132 @@
-//! A node's exchange with the controller: it reports its shards, and receives changes to them and to the
-//! map. Nothing here is needed for reads, writes or failover.
+//! A worker's exchange with the controller, through the node's [duties](crate::duties): it reports its shards, and receives
+//! changes to them. Nothing here is needed for reads, writes or failover.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use zonemeta_protocol::{
-    ClusterMap, ControlRequest, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeId,
-    NodeReport, Output, PlacementResponse, Reply, Request, RequestBody, RetentionPeriods, ShardRequest,
-    Traffic, WIRE_VERSION,
+    ClusterMap, ControlRequest, Directives, Error, LoadReport, MonotonicTime, Output, Request, RequestBody,
+    ShardRequest, Traffic,
 };
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
-use super::load_reports::ReportSchedule;
-use super::rebuild::is_recovered_since;
-use super::rollback::ArbiterReporting;
-use crate::core_speed::CoreSpeedEstimator;
-use crate::disk::DRAIN_MARKER_NAME;
-use crate::effect::JobResult;
-use crate::join::verify_zone;
+use crate::duties::{DUTY_WORKER_INDEX, NodeDuties, REPORT_INTERVAL, ReportMessage};
 use crate::shard::Shard;
-use crate::{ConnectionId, Effect, Job};
+use crate::{ConnectionId, Effect, Input};
 
-pub(super) const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// Changes to shards are stored at most this often, because the whole map is written. A restart fetches the rest.
-const MAP_WRITE_INTERVAL: Duration = Duration::from_secs(30);
+/// The controller answers a report every second.
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct ControlLink {
-    /// The node's totals: the latest, and those of the previous measurement.
-    traffic: Traffic,
-    measured_traffic: (MonotonicTime, Traffic),
-    core_speed: CoreSpeedEstimator,
-    pub reports: ReportSchedule,
+    /// When the latest answer arrived, plus the delay that it has granted.
+    silent_since: MonotonicTime,
+    is_report_delayed: bool,
+    is_awaiting_directives: bool,
+    /// The sum of the generations of the shards in the last report. It changes with them and with leadership.
+    reported_generations: u64,
+    /// The worker's totals at the previous tick.
+    previous_traffic: Traffic,
     damage_report_at: MonotonicTime,
-    pub is_overloaded: bool,
-    map_write_at: MonotonicTime,
-    is_updating_map: Arc<AtomicBool>,
-    is_storing_drain: Arc<AtomicBool>,
-    /// The value that the latest job has stored.
-    stored_drain: Option<bool>,
-    pub arbiters: ArbiterReporting,
+    is_overloaded: bool,
+}
+
+impl ControlLink {
+    pub fn measure_silence(&self, now: MonotonicTime) -> Duration {
+        now - self.silent_since
+    }
+
+    pub fn is_silent(&self, now: MonotonicTime) -> bool {
+        self.measure_silence(now) >= CONTROLLER_TIMEOUT
+    }
 }
 
 /// A recovered shard serves only after a whole copy, and former voters trust the controller's map meanwhile.
-pub(super) fn is_recovery_unmapped(shard: &Shard, map: &ClusterMap) -> bool {
+fn is_recovery_unmapped(shard: &Shard, map: &ClusterMap) -> bool {
     let local = shard.replica.get_descriptor();
     local.get_era() > 0 && local.get_era() > map.get_group_at(local.id, &local.range.start).get_era()
 }
 
-/// A restarted node must reach its peers and the controller, and notice which of its voters are missing. One that
-/// abandons its disk must know which recoveries preceded that.
-fn is_restart_affected(previous: &ClusterMap, map: &ClusterMap, node_id: NodeId) -> bool {
-    let [previous_ids, shard_ids] = [previous, map]
-        .map(|map| map.iter_groups().filter(|group| group.nodes.contains(&node_id)).map(|group| group.id));
-    map.nodes != previous.nodes
-        || map.controller != previous.controller
-        || shard_ids.ne(previous_ids)
-        || map.shards.iter().any(|shard| is_recovered_since(previous, shard))
-}
-
 impl Worker {
-    /// Gives worker 0 the totals of all workers, for its reports.
-    pub fn set_node_traffic(&mut self, traffic: Traffic) {
-        self.control.traffic = traffic;
+    pub(super) fn is_controller_silent(&self) -> bool {
+        self.control.is_silent(self.context.now.monotonic)
     }
 
-    /// The host gives its samples to the estimator of worker 0, which reports the result.
-    pub fn get_speed_estimator(&self) -> CoreSpeedEstimator {
-        self.control.core_speed.clone()
+    /// Reports at each interval, and in between when the planner is waiting for the news.
+    pub(super) fn tick_control(&mut self) {
+        self.run_duty(NodeDuties::send_reports);
+        self.end_delay_after_request();
+        self.control.is_overloaded |= self.get_admission_filter().is_some();
+        let reporter = self.duties.as_ref().map(|duties| &duties.reporter);
+        let is_measuring =
+            reporter.is_some_and(|reporter| reporter.is_measurement_due(self.context.now.monotonic));
+        let has_news = self.sum_generations() != self.control.reported_generations
+            || reporter.is_some_and(|reporter| reporter.is_map_page_due(self.context.map.version));
+        if is_measuring || has_news && !self.control.is_awaiting_directives {
+            self.submit_report_part(is_measuring);
+        }
     }
 
-    fn measure_traffic(&mut self) -> Traffic {
-        let (now, total) = (self.context.now.monotonic, self.control.traffic);
-        let (measured_at, previous) = std::mem::replace(&mut self.control.measured_traffic, (now, total));
-        total.combine_counts(previous, u64::saturating_sub).scale_to_second(now - measured_at)
+    fn end_delay_after_request(&mut self) {
+        let (control, traffic) = (&mut self.control, self.effect_buffer.traffic);
+        let has_served = std::mem::replace(&mut control.previous_traffic, traffic) != traffic;
+        if has_served && std::mem::take(&mut control.is_report_delayed) {
+            match &mut self.duties {
+                Some(duties) => duties.reporter.end_delay(),
+                None => self.send_to_reporter(ReportMessage::EndDelay),
+            }
+        }
+    }
+
+    fn sum_generations(&self) -> u64 {
+        let leaders = self
+            .shards
+            .values()
+            .filter(|shard| shard.is_leader() || is_recovery_unmapped(shard, &self.context.map));
+        leaders.map(|shard| shard.replica.get_descriptor().generation).fold(0, u64::wrapping_add)
+    }
+
+    fn submit_report_part(&mut self, is_measuring: bool) {
+        (self.control.reported_generations, self.control.is_awaiting_directives) =
+            (self.sum_generations(), true);
+        let part = self.build_report_part(is_measuring);
+        match self.borrow_duties() {
+            Some((duties, mut worker)) => duties.start_report(&mut worker, part, is_measuring),
+            None => self.send_to_reporter(ReportMessage::Part(Box::new(part))),
+        }
+    }
+
+    fn build_report_part(&mut self, is_measuring: bool) -> LoadReport {
+        let is_unreachable = self.is_unreachable();
+        let leaders = self.shards.values_mut().filter(|shard| {
+            shard.is_serving(&self.context) || is_recovery_unmapped(shard, &self.context.map)
+        });
+        let shards = leaders.map(|shard| {
+            let load = (is_measuring && shard.is_serving(&self.context))
+                .then(|| shard.take_load(&self.context))
+                .flatten();
+            (shard.replica.get_descriptor().clone(), load)
+        });
+        LoadReport {
+            node_id: self.context.node_id,
+            is_unreachable,
+            is_overloaded: std::mem::take(&mut self.control.is_overloaded),
+            shards: shards.collect(),
+            ..LoadReport::default()
+        }
+    }
+
+    fn send_to_reporter(&mut self, message: ReportMessage) {
+        self.forward_input(DUTY_WORKER_INDEX, Input::Report(Box::new(message)));
+    }
+
+    pub(super) fn handle_report_message(&mut self, message: ReportMessage) {
+        match message {
+            ReportMessage::Measure => self.submit_report_part(true),
+            ReportMessage::Part(part) => self.run_routed_duty(|duties, _| duties.reporter.add_part(*part)),
+            ReportMessage::EndDelay => self.run_routed_duty(|duties, _| duties.reporter.end_delay()),
+            ReportMessage::Directives(mut directives) => self.apply_directives(&mut directives),
+        }
     }
 
     /// Names the voters that need a peer's rows, so that no drain of that peer completes. Call while there is damage.
@@ -96,156 +147,38 @@ impl Worker {
         }
     }
 
-    pub(super) fn build_load_report(&mut self, is_measuring: bool) -> LoadReport {
-        let traffic = is_measuring.then(|| self.measure_traffic());
-        let is_unreachable = self.is_unreachable();
-        let leaders = self.shards.values_mut().filter(|shard| {
-            shard.is_serving(&self.context) || is_recovery_unmapped(shard, &self.context.map)
-        });
-        let shards = leaders.map(|shard| {
-            let load = (is_measuring && shard.is_serving(&self.context))
-                .then(|| shard.take_load(&self.context))
-                .flatten();
-            (shard.replica.get_descriptor().clone(), load)
-        });
-        let node = NodeReport {
-            map_version: self.context.map.version,
-            failure_domain_version: self.context.map.failure_domains.version,
-            max_version: WIRE_VERSION,
-            worker_count: self.node.settings.worker_count as u16,
-            core_speed: self.control.core_speed.get_speed(),
-            disk_total_bytes: self.space.measured.map_or(0, |space| space.total_bytes),
-            disk_available_bytes: self.space.usable_bytes,
-            traffic,
-            retention_periods: RetentionPeriods {
-                garbage_grace_period_s: Some(self.node.settings.garbage_grace_period.as_secs()),
-                outcome_retention_s: Some(self.node.settings.outcome_retention.as_secs()),
-            },
-        };
-        let node_id = self.context.node_id;
-        let configured =
-            self.node.settings.initial_nodes.iter().find(|node| node.id == node_id && self.index == 0);
-        LoadReport {
-            node_id,
-            address: configured.map(|node| node.address.clone()),
-            failure_domain: self.node.settings.failure_domain.clone().filter(|_| self.index == 0),
-            is_unreachable,
-            node: (self.index == 0).then_some(node),
-            is_overloaded: std::mem::take(&mut self.control.is_overloaded),
-            shards: shards.collect(),
-        }
-    }
-
+    /// Only the node's duties wait for the result of an operation.
     pub(super) fn handle_operation_result(&mut self, result: Result<Output, Error>) -> StorageResult<()> {
         let Ok(Output::Reply(reply)) = result else { return Ok(()) };
-        let response = match *reply {
-            Reply::Control(response) => response,
-            Reply::CachedBuckets(entries) => {
-                self.handle_catalog_page(entries);
-                return Ok(());
-            }
-            Reply::Map(registry) => {
-                self.merge_registry(registry);
-                return Ok(());
-            }
-            _ => return Ok(()),
+        let Some(mut directives) =
+            self.run_duty(|duties, worker| duties.handle_reply(worker, *reply)).flatten()
+        else {
+            return Ok(());
         };
-        match *response {
-            ControlResponse::Placement(PlacementResponse::Directives(directives)) => {
-                self.handle_directives(directives)?
-            }
-            ControlResponse::Placement(PlacementResponse::Decommissions(decommissions)) => {
-                self.handle_decommissions(decommissions)
-            }
-            ControlResponse::Entries(changes) => self.handle_catalog_changes(changes),
-            ControlResponse::Changes(changes) => self.finish_sync(changes),
-            _ => {}
+        self.apply_directives(&mut directives);
+        let reconfigurations = std::mem::take(&mut directives.reconfigurations);
+        self.run_routed_duty(|duties, worker| duties.apply_directives(worker, directives))?;
+        for (shard_id, reconfiguration) in reconfigurations {
+            let body = RequestBody::Shard(shard_id, ShardRequest::Reconfigure(reconfiguration));
+            let request = Request { id: 0, timeout_ms: REPORT_INTERVAL.as_millis() as u32, body };
+            self.handle_request(ConnectionId::LOCAL, request, 0, self.context.now.monotonic)?;
         }
         Ok(())
     }
 
-    pub(super) fn handle_directives(&mut self, directives: Directives) -> StorageResult<()> {
-        let now = self.context.now.monotonic;
-        self.share_directives(&directives);
-        self.record_controller_map(directives.map_version);
+    /// Takes the part of `directives` that applies to every worker.
+    fn apply_directives(&mut self, directives: &mut Directives) {
         let report_delay = Duration::from_millis(directives.report_delay_ms.into());
-        self.control.reports.record_answer(report_delay);
-        self.discovery.controller_silent_since = now + report_delay;
+        self.control.is_awaiting_directives = false;
+        self.control.is_report_delayed = !report_delay.is_zero();
+        self.control.silent_since = self.context.now.monotonic + report_delay;
         self.adopt_cluster_version(directives.cluster_version);
         self.context.is_drained = directives.is_drained;
-        self.context.drained_nodes = directives.drained_nodes;
-        self.context.emptied_nodes = directives.emptied_nodes;
-        self.store_drain();
+        self.context.drained_nodes = std::mem::take(&mut directives.drained_nodes);
+        self.context.emptied_nodes = std::mem::take(&mut directives.emptied_nodes);
         self.limit_repair_rate(directives.max_repair_bytes_per_second);
-        self.follow_catalog(directives.catalog_version);
         if directives.map_version <= self.context.map.version {
             self.end_recovery_check();
         }
-        if let Some(delta) = &directives.map_delta {
-            // The controller uses a node only after it has reported the version of its registration.
-            verify_zone(&self.node.settings, &delta.added_nodes)?;
-            self.control.reports.next_page_after =
-                (delta.version < directives.map_version).then_some(delta.version);
-            if delta.removed_nodes.contains(&self.context.node_id) {
-                tracing::info!("this node is decommissioned, and can be stopped");
-            }
-        }
-        if directives.map_delta.is_some() || directives.failure_domains.is_some() {
-            self.update_map(move |map| {
-                map.apply_delta(directives.map_delta.unwrap_or_default());
-                map.failure_domains.merge_changes(directives.failure_domains.unwrap_or_default());
-            });
-        }
-        for (shard_id, reconfiguration) in directives.reconfigurations {
-            let body = RequestBody::Shard(shard_id, ShardRequest::Reconfigure(reconfiguration));
-            let request = Request { id: 0, timeout_ms: REPORT_INTERVAL.as_millis() as u32, body };
-            self.handle_request(ConnectionId::LOCAL, request, 0, now)?;
-        }
-        Ok(())
-    }
-
-    /// A node that restarts without the controller must still refuse standbys. While an earlier job runs, the next
-    /// directives repeat this.
-    fn store_drain(&mut self) {
-        let (is_drained, is_storing) = (self.context.is_drained, self.control.is_storing_drain.clone());
-        if self.index != 0
-            || self.control.stored_drain == Some(is_drained)
-            || is_storing.swap(true, Ordering::AcqRel)
-        {
-            return;
-        }
-        self.control.stored_drain = Some(is_drained);
-        let node = self.node.clone();
-        let job = Job::new(false, move |_| {
-            node.disk.store_marker(DRAIN_MARKER_NAME, is_drained)?;
-            is_storing.store(false, Ordering::Release);
-            Ok(JobResult::Done)
-        });
-        self.effect_buffer.effects.push(Effect::Run(job));
-    }
-
-    /// Drops `update` while another is being applied. The next report or exchange repeats it.
-    pub(super) fn update_map(&mut self, update: impl FnOnce(&mut ClusterMap) + Send + 'static) {
-        let is_updating = self.control.is_updating_map.clone();
-        if is_updating.swap(true, Ordering::AcqRel) {
-            return;
-        }
-        let (now, node) = (self.context.now.monotonic, self.node.clone());
-        let is_write_due = now >= self.control.map_write_at;
-        if is_write_due {
-            self.control.map_write_at = now + MAP_WRITE_INTERVAL;
-        }
-        let job = Job::new(false, move |_| {
-            let previous = node.map.get_map();
-            let map = node.map.update_map(update);
-            if (is_write_due || is_restart_affected(&previous, &map, node.settings.node_id))
-                && !node.may_have_later_map_file(&map)
-            {
-                node.disk.write_map(&map)?;
-            }
-            is_updating.store(false, Ordering::Release);
-            Ok(JobResult::Done)
-        });
-        self.effect_buffer.effects.push(Effect::Run(job));
     }
 }

@@ -70,9 +70,8 @@ impl Worker {
         self.damage.lost_span_count =
             self.shards.values().map(|shard| shard.replica.count_lost_spans()).sum();
         self.report_damage();
-        if self.index == 0 {
-            span_count += self.context.erase_unclaimed_spans(spans)?;
-        }
+        span_count +=
+            self.run_duty(|duties, worker| duties.erase_damaged_rows(worker, spans)).unwrap_or(Ok(0))?;
         if span_count < self.damage.span_count
             && span_count == self.damage.lost_span_count
             && self.context.engine.has_unflushed_repair()

@@ -1,5 +1,6 @@
 //! A worker's periodic work.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use zonemeta_liveness::{DiskCondition, HEARTBEAT_INTERVAL, Prober, WorkerReport};
@@ -9,6 +10,7 @@ use zonemeta_storage::StorageResult;
 
 use super::Worker;
 use crate::Effect;
+use crate::duties::NodeDuties;
 
 const SLOW_TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a worker that is writing its log anyway adds the witnesses.
@@ -35,7 +37,11 @@ impl Worker {
             .find_deadline(has_work, !self.context.log_buffer.is_empty())
             .into_iter()
             .chain(release_at)
-            .chain(self.find_catalog_deadline())
+            .chain(
+                self.duties
+                    .as_ref()
+                    .and_then(|duties| duties.catalog.find_deadline(self.context.now.monotonic)),
+            )
             .chain(self.effect_buffer.read_batch.find_deadline())
             .fold(self.maintenance.tick_at, MonotonicTime::min)
     }
@@ -50,8 +56,8 @@ impl Worker {
         self.effect_buffer.adjust_limits(now);
         self.effect_buffer.read_progress.exclude_pause(now);
         self.tick_rollback_checks();
-        self.update_disk_fullness();
-        self.grant_space();
+        self.update_space_limits();
+        self.run_duty(|duties, worker| duties.space.handle_tick(worker));
         self.send_report();
         if self.context.view.is_started {
             self.tick_damage()?;
@@ -67,7 +73,8 @@ impl Worker {
             self.maintenance.slow_tick_at = now + SLOW_TICK_INTERVAL;
             self.handle_slow_tick()?;
         }
-        if self.index == 0 {
+        // One connection to each peer suffices for the keepalives.
+        if self.duties.is_some() {
             self.send_keepalives();
             let is_log_busy = now - self.syncs.get_submission_time() < HEARTBEAT_INTERVAL;
             if is_log_busy && now - self.maintenance.witnesses_written_at >= WITNESS_INTERVAL {
@@ -75,6 +82,12 @@ impl Worker {
             }
         }
         Ok(())
+    }
+
+    fn update_space_limits(&mut self) {
+        self.context.are_archives_full = self.node.checkpoints.are_archives_full.load(Ordering::Relaxed);
+        let backlogs = self.shards.values().flat_map(|shard| shard.replica.iter_backlogs());
+        self.context.space_limits.record_backlogs(self.index, backlogs);
     }
 
     fn tick_shards(&mut self) -> StorageResult<()> {
@@ -105,13 +118,7 @@ impl Worker {
         self.tick_repair()?;
         self.refresh_rollback_checks();
         self.write_witnesses();
-        if self.index != 0 {
-            return Ok(());
-        }
-        if self.context.view.is_started {
-            self.tick_discovery();
-        }
-        self.measure_disk_space();
+        self.run_duty(NodeDuties::handle_slow_tick);
         Ok(())
     }
 
@@ -131,7 +138,7 @@ impl Worker {
                 is_repairing: self.context.repair.is_receiving(now)
                     || self.context.engine.is_warming_cache()
                     || self.damage.span_count > self.damage.lost_span_count,
-                fullness: self.space.fullness,
+                fullness: self.get_disk_fullness(),
                 // For `add_disk_estimates`.
                 ..DiskCondition::default()
             },

@@ -108,7 +108,7 @@ impl Worker {
     }
 
     fn can_migrate(&self, shard_id: ShardId) -> bool {
-        // Worker 0 serves the catalog beside the controller. Readiness and draining are judged per worker.
+        // The controller stays beside the node's duties, which read its replica. Readiness and draining are judged per worker.
         shard_id != ShardId::CONTROLLER
             && self.readiness.has_all_voters
             && !self.node.rebuild.is_running()

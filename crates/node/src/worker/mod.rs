@@ -1,15 +1,12 @@
 //! A worker owns a set of shards and never blocks. This file holds its state and its two entry points.
 
-mod catalog;
-mod catalog_sync;
 mod checkpoint;
 mod children;
 mod cluster_version;
 mod control;
 mod damage;
-mod discovery;
+mod duty_handle;
 mod leader_hints;
-mod load_reports;
 mod long_reads;
 mod maintenance;
 mod membership;
@@ -26,7 +23,6 @@ mod requests;
 mod retention;
 mod rollback;
 mod signing;
-mod space;
 mod statistics;
 mod superseded_replicas;
 mod view_changes;
@@ -41,26 +37,24 @@ use zonemeta_protocol::{MonotonicTime, NodeId, Now, ReplicaStatus, ShardId};
 use zonemeta_replication::{ReplayedReplica, Replica, ReplicaContext, ShardMessage, Standbys};
 use zonemeta_storage::{LogPosition, StorageResult};
 
-use self::catalog::CatalogCopy;
 use self::control::ControlLink;
 use self::damage::DamageState;
-use self::discovery::Discovery;
-pub(crate) use self::load_reports::ReportMessage;
+pub(crate) use self::duty_handle::WorkerHandle;
 use self::maintenance::Maintenance;
 pub(crate) use self::migration::MigratingShard;
 use self::migration::Migrations;
 use self::pacing::Pacing;
 use self::readiness::Readiness;
-pub(crate) use self::rebuild::Rebuild;
+pub(crate) use self::rebuild::{Rebuild, is_recovered_since};
 pub(crate) use self::recovery_fence::{FenceMessage, NodeFences};
 use self::relay::Relay;
 pub(crate) use self::relay::{RelayId, RelayMessage};
 use self::rollback::SuspensionLog;
-use self::space::SpaceState;
 pub use self::statistics::WorkerStatistics;
 use crate::admission::{EffectBuffer, RequestQueue};
 use crate::checkpoint::{CheckpointCounters, LogProgress};
 use crate::disk::InitialCluster;
+use crate::duties::{DUTY_WORKER_INDEX, NodeDuties};
 use crate::effect::{JobResult, catch_damage};
 use crate::flow_control::Batching;
 use crate::shard::Shard;
@@ -117,18 +111,16 @@ pub struct Worker {
     /// The latest vote requests for replicas that this worker lacks, newest first.
     early_votes: VecDeque<ShardMessage>,
     log: LogProgress,
-    space: SpaceState,
     syncs: SyncMonitor,
     batching: Batching,
     pacing: Pacing,
     /// The senders of frames since the last report.
     senders: Vec<(NodeId, Witness)>,
     frame_sent_at: BTreeMap<NodeId, MonotonicTime>,
-    /// Used by worker 0.
-    catalog: CatalogCopy,
+    /// Only one worker of a node has them.
+    duties: Option<Box<NodeDuties>>,
     control: ControlLink,
     version_change: cluster_version::VersionChange,
-    discovery: Discovery,
     damage: DamageState,
     suspension_log: SuspensionLog,
     maintenance: Maintenance,
@@ -153,12 +145,10 @@ impl Worker {
         let mut worker = Worker {
             index,
             log: LogProgress::new(position, &node.settings, node.checkpoints.clone()),
-            space: SpaceState::default(),
-            catalog: CatalogCopy::load_stored(&node, index),
+            duties: (index == DUTY_WORKER_INDEX).then(|| Box::new(NodeDuties::load_stored(&node))),
             syncs: SyncMonitor::default(),
             batching: Batching::new(node.settings.worker_count),
             pacing: Pacing::default(),
-            discovery: Discovery::default(),
             long_reads: Default::default(),
             relay: Relay::default(),
             damage: DamageState::default(),
@@ -198,13 +188,14 @@ impl Worker {
             Input::Peer { from, frame } => self.handle_frame(from, frame)?,
             Input::Liveness(view) => self.handle_view(view),
             Input::LogSynced { number, position } => {
-                self.confirm_fences(number)?;
+                self.run_duty(|duties, worker| duties.fence_log.handle_log_synced(worker, number))
+                    .transpose()?;
                 self.handle_log_synced(number, position)
             }
             Input::Completion(completion) => self.handle_job_result(completion.0?)?,
             Input::Child(child) => self.start_child(*child)?,
             Input::Migration(migrating) => self.receive_shard(*migrating)?,
-            Input::Report(message) => self.handle_report_message(*message)?,
+            Input::Report(message) => self.handle_report_message(*message),
             Input::OperationResult(result) => self.handle_operation_result(result)?,
         }
         Ok(())
@@ -222,7 +213,7 @@ impl Worker {
             if is_tick_due {
                 self.handle_tick()?;
                 self.expire_relayed_requests();
-                self.reject_expired_queries();
+                self.run_duty(|duties, worker| duties.catalog.reject_expired_queries(worker));
                 self.reject_expired_long_reads()?;
                 self.advance_shards()?;
             }
@@ -237,7 +228,7 @@ impl Worker {
         if !self.context.log_buffer.is_empty() && self.batching.take_log_slot(now.monotonic) {
             self.submit_log_write();
         }
-        self.advance_catalog();
+        self.run_duty(|duties, worker| duties.catalog.advance_queries(worker));
         self.send_relay_frames();
         self.attach_leader_hints();
         self.effect_buffer.take_effects(effects);
@@ -332,7 +323,9 @@ impl Worker {
                 });
             }
             JobResult::CheckpointFlushed => self.log.record_flush(),
-            JobResult::DiskSpace(space) => self.handle_disk_space(space),
+            JobResult::DiskSpace(space) => {
+                self.run_routed_duty(|duties, worker| duties.space.handle_disk_space(worker, space))
+            }
             JobResult::RecoveryFlushed(replicas) => {
                 replicas.into_iter().for_each(|child| self.forward_child(child))
             }

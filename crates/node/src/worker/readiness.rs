@@ -20,7 +20,6 @@ const PEER_ROTATION_INTERVAL: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct Readiness {
     pub has_all_voters: bool,
-    pub controller_available_since: MonotonicTime,
     /// While the node hears no other zone: the voters of the shards that the map gives it, or else of any one shard.
     pub expected_peers: BTreeSet<NodeId>,
     has_heard_other_zone: bool,

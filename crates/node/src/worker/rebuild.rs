@@ -7,7 +7,6 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
 
 use zonemeta_protocol::{ClusterMap, DiskFullness, ShardDescriptor};
 use zonemeta_storage::StorageResult;
@@ -15,9 +14,6 @@ use zonemeta_storage::StorageResult;
 use super::{NodeContext, Worker};
 use crate::effect::JobResult;
 use crate::{Disk, Effect, Job};
-
-/// The map of a controller that was unavailable, or was recovered, is stale until the leaders have reported to it.
-const REPORT_COLLECTION_TIME: Duration = Duration::from_millis(2500);
 
 pub(crate) struct Rebuild {
     /// `None` unless a rebuild is in progress.
@@ -76,6 +72,13 @@ impl Rebuild {
         self.lock_progress().is_some()
     }
 
+    /// States that the map of `version` is current.
+    pub fn confirm_map_version(&self, version: u64) {
+        if let Some(progress) = &mut *self.lock_progress() {
+            progress.confirmed_version = Some(version);
+        }
+    }
+
     /// Whether the disk holds abandoned data that the rebuild still needs.
     pub fn keeps_abandoned_data(&self) -> bool {
         self.abandonment_map.is_some()
@@ -87,7 +90,7 @@ impl Rebuild {
     }
 }
 
-pub(super) fn is_recovered_since(old_map: &ClusterMap, group: &ShardDescriptor) -> bool {
+pub(crate) fn is_recovered_since(old_map: &ClusterMap, group: &ShardDescriptor) -> bool {
     group.get_era() > old_map.get_group_at(group.id, &group.range.start).get_era()
 }
 
@@ -106,22 +109,9 @@ impl NodeContext {
 }
 
 impl Worker {
-    /// Call with each answer to a report, before it ends the controller's silence.
-    pub(super) fn record_controller_map(&mut self, map_version: u64) {
-        let now = self.context.now.monotonic;
-        if now - self.discovery.controller_silent_since >= REPORT_COLLECTION_TIME {
-            self.readiness.controller_available_since = now;
-        }
-        if self.index == 0 && now - self.readiness.controller_available_since >= REPORT_COLLECTION_TIME {
-            self.confirm_map_version(map_version);
-        }
-    }
-
-    /// States that the map of `version` is current. Tests without a controller call this themselves.
+    /// States that the map of `version` is current, for tests without a controller.
     pub fn confirm_map_version(&self, version: u64) {
-        if let Some(progress) = &mut *self.node.rebuild.lock_progress() {
-            progress.confirmed_version = Some(version);
-        }
+        self.node.rebuild.confirm_map_version(version);
     }
 
     /// Call when the replica that has the descriptor `local` is erased.
@@ -203,9 +193,7 @@ impl Worker {
     fn is_abandoned_data_superseded(&self) -> bool {
         let Some(old_map) = &self.node.rebuild.abandonment_map else { return false };
         let local_groups = self.shards.values().map(|shard| shard.replica.get_descriptor());
-        local_groups
-            .chain(self.context.map.iter_groups().filter(|_| self.index == 0))
-            .any(|group| is_recovered_since(old_map, group))
+        local_groups.chain(self.context.map.iter_groups()).any(|group| is_recovered_since(old_map, group))
     }
 
     /// A replica's snapshot follows its addition, and thus every entry of the abandoned disk. It may not vote yet,

@@ -1,6 +1,6 @@
 //! Stores the [fences](RecoveryFence) of `admin recover`, stops the replicas that they cover, and spreads them.
 //!
-//! Worker 0 writes them to the shared log, so a disk that loses one is rolled back like one that loses a vote. Frames
+//! The node [logs them](crate::duties), so a disk that loses one is rolled back like one that loses a vote. Frames
 //! carry a digest of the sender's fences. A node drops the messages of a frame with another digest, and exchanges the
 //! difference instead. So no node completes a commit, a round or a rollback check with another without having its fences.
 
@@ -11,10 +11,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::codec::Tagged;
 use zonemeta_protocol::{
-    Feature, MonotonicTime, NodeId, Position, RecoveryEpoch, RecoveryFence, RecoveryFences, RecoveryState,
-    Rejection, Reply, ShardDescriptor, ShardId,
+    Feature, MonotonicTime, NodeId, Position, RecoveryFence, RecoveryFences, Rejection, Reply,
+    ShardDescriptor, ShardId,
 };
-use zonemeta_replication::LogRecord;
 use zonemeta_storage::StorageResult;
 
 use super::quorum_recovery::RETRY_REJECTION;
@@ -52,7 +51,7 @@ pub(crate) struct NodeFences {
 }
 
 impl NodeFences {
-    /// A crash may have left the record of `replayed` unsynced, so worker 0 writes it again.
+    /// A crash may have left the record of `replayed` unsynced, so the node writes it again.
     pub fn new(replayed: Arc<RecoveryFences>, worker_count: usize) -> NodeFences {
         let applied_counts = vec![replayed.count_fences(); worker_count];
         NodeFences { fences: replayed, applied_counts, synced_count: 0 }
@@ -82,32 +81,19 @@ pub(super) struct WorkerRecovery {
     pub query_timers: RetryTimers,
     pub retentions: super::retention::Retentions,
     exchange_timers: RetryTimers,
-    logged_count: usize,
-    unsynced_write_number: Option<u64>,
 }
 
 impl NodeContext {
+    pub fn record_synced_fences(&self, fence_count: usize) {
+        self.lock_fences().synced_count = fence_count;
+    }
+
     fn lock_fences(&self) -> MutexGuard<'_, NodeFences> {
         self.fences.lock().expect("a panic aborts the process")
     }
 }
 
 impl Worker {
-    /// Returns an epoch that every later recovery must exceed. Call on worker 0.
-    fn get_highest_epoch(&self) -> RecoveryEpoch {
-        let used_epoch = RecoveryEpoch::find_latest(&self.context.map, self.catalog.cache.iter_entries(""));
-        used_epoch.max(self.context.recovery.fences.get_highest_epoch())
-    }
-
-    pub(super) fn get_recovery_state(&self) -> RecoveryState {
-        RecoveryState {
-            highest_epoch: self.get_highest_epoch(),
-            fences: RecoveryFences::clone(&self.context.recovery.fences),
-            catalog_version: self.catalog.cache.get_version(),
-            cluster_version: self.node.map.get_cluster_version(),
-        }
-    }
-
     /// Succeeds once `fence` is durable and every worker obeys it. The sender retries until then.
     pub(super) fn store_recovery_fence(&mut self, fence: RecoveryFence) -> Result<Reply, Rejection> {
         fence.validate().map_err(|error| Rejection::InvalidArgument(error.message))?;
@@ -116,16 +102,16 @@ impl Worker {
             let message = format!("retired_nodes has node {node_id}, which is running");
             return Err(Rejection::InvalidArgument(message));
         }
+        let highest_epoch = self.run_routed_duty(|duties, worker| duties.get_highest_epoch(worker));
         let known = &self.context.recovery.fences;
         // Of two commands with one epoch, the nodes that both need confirm at most one.
         let is_outdated = match known.has_command(command_id) {
             true => known.iter_fences().any(|other| other.command_id != command_id && other.epoch >= epoch),
-            false => self.get_highest_epoch() >= epoch,
+            false => highest_epoch >= epoch,
         };
         if is_outdated {
             return Err(Rejection::InvalidArgument(format!(
-                "epoch is {epoch}, but another command has used epoch {}; repeat this one once that has ended",
-                self.get_highest_epoch()
+                "epoch is {epoch}, but another command has used epoch {highest_epoch}; repeat this one once that has ended"
             )));
         }
         self.insert_fence(fence);
@@ -136,7 +122,7 @@ impl Worker {
         if is_stored { Ok(Reply::Done) } else { Err(RETRY_REJECTION) }
     }
 
-    /// Call on worker 0. Only raises the cluster version if that is too low: a cluster without a quorum cannot upgrade
+    /// Only raises the cluster version if that is too low: a cluster without a quorum cannot upgrade
     /// otherwise. The sender repeats `fence`.
     fn insert_fence(&mut self, fence: RecoveryFence) {
         let min_version = Feature::RecoveryFences.get_min_version();
@@ -166,36 +152,7 @@ impl Worker {
             self.update_all_shards(|replica, context| replica.handle_fence(context, is_catalog_outdated));
             self.node.lock_fences().applied_counts[self.index] = count;
         }
-        if self.index == 0 && std::mem::replace(&mut self.recovery.logged_count, count) < count {
-            self.write_fences();
-            self.recovery.unsynced_write_number = Some(self.context.log_write_number);
-            self.retire_destroyed_arbiters();
-        }
-    }
-
-    /// Call once per checkpoint too. That can precede the first tick.
-    pub(super) fn write_fences(&mut self) {
-        if self.index == 0 && self.context.recovery.fences.count_fences() != 0 {
-            let fences = RecoveryFences::clone(&self.context.recovery.fences);
-            self.context.append_log_record(&LogRecord::RecoveryFences(Tagged(fences)));
-        }
-    }
-
-    /// The log writes up to `synced_number` are durable. Fails if a fence has retired this node's ID.
-    pub(super) fn confirm_fences(&mut self, synced_number: u64) -> StorageResult<()> {
-        if self.recovery.unsynced_write_number.take_if(|number| *number <= synced_number).is_none() {
-            return Ok(());
-        }
-        self.node.lock_fences().synced_count = self.recovery.logged_count;
-        let node_id = self.context.node_id;
-        if !self.context.recovery.fences.is_retired(node_id) {
-            return Ok(());
-        }
-        let message = format!(
-            "id is {node_id}, which `zonemeta admin recover --destroyed-node` has retired. `zonemeta admin salvage` \
-             reads its data directory. To use this host again, add it as a new node with an empty one"
-        );
-        Err(std::io::Error::new(std::io::ErrorKind::InvalidInput, message).into())
+        self.run_duty(|duties, worker| duties.fence_log.write_new_fences(worker));
     }
 
     /// Returns whether the messages of a frame with `fence_digest` may be handled.

@@ -20,7 +20,7 @@ impl Worker {
     /// Reports this worker's demand since the previous call, and takes its share of the budgets. Call with each
     /// [`crate::Effect::Report`]. `now` is the scheduler's time.
     pub fn update_scheduler(&mut self, scheduler: &mut IoScheduler, now: MonotonicTime) {
-        let has_space = self.space.fullness == DiskFullness::Available;
+        let has_space = self.get_disk_fullness() == DiskFullness::Available;
         let urgency = match std::mem::take(&mut self.effect_buffer.has_paced_writes) {
             _ if self.context.write_pressure <= 0.0 && has_space => Urgency::None,
             false => Urgency::Behind,

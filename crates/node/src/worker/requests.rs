@@ -8,8 +8,8 @@ use zonemeta_protocol::{Feature, Flow, MonotonicTime, Rejection, Reply, Request,
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
-use super::catalog_sync::HeldQuery;
 use crate::admission::{AdmissionFilter, AdmissionLimit, Arrival, QueueDecision, estimate_cost};
+use crate::duties::HeldQuery;
 use crate::redirect::{build_map_page, reject_missing_shard, select_shards};
 use crate::shard::{AdmittedRequest, Shard};
 use crate::{ConnectionId, Input};
@@ -104,11 +104,17 @@ impl Worker {
                 Err(Rejection::InvalidArgument("the node belongs to a cluster".into()))
             }
             RequestBody::GetClusterVersion => Ok(Reply::ClusterVersion(self.context.cluster_version)),
-            RequestBody::GetRecoveryState => Ok(Reply::RecoveryState(Box::new(self.get_recovery_state()))),
+            RequestBody::GetRecoveryState => Ok(Reply::RecoveryState(Box::new(
+                self.run_routed_duty(|duties, worker| duties.get_recovery_state(worker)),
+            ))),
             RequestBody::StoreRecoveryFence(fence) => self.store_recovery_fence(*fence),
-            RequestBody::AnnounceNodes(nodes) => self.insert_announced_nodes(nodes),
+            RequestBody::AnnounceNodes(nodes) => {
+                self.run_routed_duty(|duties, worker| duties.discovery.insert_announced_nodes(worker, nodes))
+            }
             RequestBody::RecoverOldRows(order) => self.recover_old_rows(&order)?,
-            RequestBody::ExchangeRegistry(registry) => self.exchange_registry(registry),
+            RequestBody::ExchangeRegistry(registry) => {
+                self.run_routed_duty(|duties, worker| duties.discovery.exchange_registry(worker, registry))
+            }
             RequestBody::Retired => {
                 Err(Rejection::InvalidArgument(zonemeta_protocol::Error::from_retired_request().message))
             }
@@ -123,19 +129,25 @@ impl Worker {
                 Ok(Reply::Map(Arc::new(select_shards(&self.context.map, &positions))))
             }
             RequestBody::GetCachedBucket { name } => {
-                Ok(Reply::CachedBucket(self.catalog.cache.get_entry(&name).cloned().map(Box::new)))
+                let entry =
+                    self.run_routed_duty(|duties, _| duties.catalog.get_cache().get_entry(&name).cloned());
+                Ok(Reply::CachedBucket(entry.map(Box::new)))
             }
             RequestBody::ListCachedBuckets { start_after } => {
-                Ok(Reply::CachedBuckets(collect_page(self.catalog.cache.iter_entries(&start_after))))
+                let entries = self.run_routed_duty(|duties, _| {
+                    collect_page(duties.catalog.get_cache().iter_entries(&start_after))
+                });
+                Ok(Reply::CachedBuckets(entries))
             }
             RequestBody::QueryCatalog(query) => {
                 let (request_id, timeout) = (request.id, Duration::from_millis(request.timeout_ms.into()));
                 let held = HeldQuery { connection, request_id, received_at, timeout, query };
-                let Err(rejection) = self.hold_catalog_query(held) else { return Ok(()) };
+                let result = self.run_routed_duty(|duties, worker| duties.catalog.hold_query(worker, held));
+                let Err(rejection) = result else { return Ok(()) };
                 Err(rejection)
             }
             RequestBody::AnnounceCatalogVersion(version) => {
-                self.follow_catalog(version);
+                self.run_routed_duty(|duties, _| duties.catalog.follow_version(version));
                 Ok(Reply::Done)
             }
             RequestBody::GetHotKeys { .. } => {

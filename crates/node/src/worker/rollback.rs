@@ -3,14 +3,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::MutexGuard;
-use std::time::Duration;
 
 use zonemeta_liveness::{
     ArbitrationMessage, KEEPALIVE_INTERVAL, StoredSuspensions, SuspensionKey, Suspensions,
 };
 use zonemeta_protocol::{
-    Decommissions, Feature, MonotonicTime, NodeId, PlacementRequest, Rejection, ReplicaStatus, Reply,
-    ShardDescriptor, ShardId,
+    Feature, MonotonicTime, NodeId, Rejection, ReplicaStatus, Reply, ShardDescriptor, ShardId,
 };
 use zonemeta_replication::{LogRecord, MarkerUpdate};
 
@@ -30,18 +28,8 @@ pub(super) struct SuspensionLog {
     marker_update: Option<(u64, MarkerUpdate)>,
 }
 
-const ARBITER_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Worker 0's exchange with the controller about arbiters that are being decommissioned.
-#[derive(Default)]
-pub(super) struct ArbiterReporting {
-    report_at: MonotonicTime,
-    /// The map's version at the latest answer, if no decommission was pending then.
-    idle_map_version: Option<u64>,
-}
-
 impl NodeContext {
-    fn lock_suspensions(&self) -> MutexGuard<'_, Suspensions> {
+    pub fn lock_suspensions(&self) -> MutexGuard<'_, Suspensions> {
         self.suspensions.lock().expect("a panic aborts the process")
     }
 
@@ -193,33 +181,6 @@ impl Worker {
         }
         tracing::warn!(node_id = node_id.0, "an operator has waived the wait for a node");
         Ok(Reply::Done)
-    }
-
-    /// Call at each tick. The controller removes no live node that a report names.
-    pub(super) fn report_arbiters(&mut self) {
-        let (now, reporting) = (self.context.now.monotonic, &mut self.control.arbiters);
-        if self.index != 0 || now < reporting.report_at {
-            return;
-        }
-        let arbiter_ids = self.node.lock_suspensions().list_needed_arbiters();
-        if arbiter_ids.is_some() || reporting.idle_map_version < Some(self.context.map.version) {
-            reporting.report_at = now + ARBITER_REPORT_INTERVAL;
-            let (node_id, arbiter_ids) = (self.context.node_id, arbiter_ids.into_iter().flatten().collect());
-            let request = PlacementRequest::ReportArbiters { node_id, arbiter_ids };
-            self.effect_buffer.effects.push(Effect::RunOperation(request.into()));
-        }
-    }
-
-    pub(super) fn handle_decommissions(&mut self, decommissions: Decommissions) {
-        let Decommissions { map_version, is_any_pending, leaving_ids } = decommissions;
-        self.control.arbiters.idle_map_version = (!is_any_pending).then_some(map_version);
-        self.node.lock_suspensions().set_leaving_nodes(leaving_ids);
-    }
-
-    pub(super) fn retire_destroyed_arbiters(&mut self) {
-        self.node
-            .lock_suspensions()
-            .set_destroyed_nodes(self.context.recovery.fences.iter_destroyed_nodes().collect());
     }
 
     /// Iterates over the arbiters whose revocation a link of this node waits for.

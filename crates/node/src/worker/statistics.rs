@@ -45,7 +45,7 @@ pub struct WorkerStatistics {
     pub traffic: Traffic,
     /// Since the start, indexed by [`AdmissionLimit`].
     pub rejection_counts: [u64; AdmissionLimit::LABELS.len()],
-    /// Only from worker 0.
+    /// Only from the worker with the node's duties.
     pub disk_space: Option<DiskSpace>,
     /// The key spans that wait for repair, and how often the worker has found damage.
     pub damaged_span_count: u64,
@@ -109,7 +109,7 @@ impl Worker {
             rejection_counts: self.effect_buffer.rejection_counts,
             damaged_span_count: self.damage.span_count as u64,
             damage_incident_count: self.damage.incident_count,
-            disk_space: self.space.measured,
+            disk_space: self.duties.as_ref().and_then(|duties| duties.space.find_measurement()),
         }
     }
 }

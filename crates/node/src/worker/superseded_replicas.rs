@@ -13,6 +13,7 @@ use zonemeta_storage::StorageResult;
 
 use super::recovery_fence::FenceMessage;
 use super::{NodeContext, Worker};
+use crate::duties::NodeDuties;
 use crate::shard::Shard;
 
 /// Shared by the workers of a node. No request takes its lock.
@@ -76,7 +77,8 @@ impl Worker {
     pub(super) fn remove_superseded_replicas(&mut self) -> StorageResult<()> {
         let (node, map) = (self.node.clone(), self.context.map.clone());
         let mut recovered = node.lock_recovered_shards();
-        if self.index == 0 {
+        // The answers are frames without a shard, which reach the worker with the duties.
+        if self.duties.is_some() {
             self.query_live_peers(&mut recovered.answers);
         }
         self.recovery.answers.clone_from(&recovered.answers);
@@ -102,9 +104,7 @@ impl Worker {
                 self.standbys.remove_standby(&mut self.context, shard_id);
             }
         }
-        if self.index == 0 {
-            self.context.erase_unneeded_old_rows()?;
-        }
+        self.run_duty(NodeDuties::erase_old_rows).transpose()?;
         for (shard_id, _, range_end) in superseded_shards {
             if self.retain_replica(shard_id) {
                 tracing::warn!(shard_id = shard_id.0, "removing a replica that a recovery has superseded");

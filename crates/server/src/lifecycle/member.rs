@@ -69,7 +69,9 @@ pub(crate) fn run_member(
 
     host.slow_log.clone().start_thread()?;
     let handshakes = start_handshake_thread()?;
-    handshakes.spawn(sample_core_speed(workers[0].get_speed_estimator()));
+    for estimator in workers.iter().filter_map(|worker| worker.find_speed_estimator()) {
+        handshakes.spawn(sample_core_speed(estimator));
+    }
     let services = WorkerServices {
         handshakes: handshakes.handle().clone(),
         engine: engine.clone(),

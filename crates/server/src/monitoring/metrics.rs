@@ -274,7 +274,7 @@ impl Metrics {
         self.under_replicated_shards
             .inc_by(statistics.under_replicated_count as i64 - previous.under_replicated_count as i64);
         self.unreported_shards.inc_by(statistics.unreported_count as i64 - previous.unreported_count as i64);
-        if worker_index == 0 {
+        if worker_index == zonemeta_node::DUTY_WORKER_INDEX {
             self.controller_silent.set(statistics.is_controller_silent.into());
             self.lifecycle_expiries
                 .inc_by(statistics.lifecycle_expiry_count - previous.lifecycle_expiry_count);

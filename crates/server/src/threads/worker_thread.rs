@@ -140,7 +140,7 @@ impl WorkerDriver {
                 _ = self.services.reports.try_send(report);
                 let metrics = self.services.host.get_metrics();
                 metrics.record_worker(worker_index, self.worker.get_statistics());
-                if worker_index == 0 {
+                if worker_index == zonemeta_node::DUTY_WORKER_INDEX {
                     self.worker.set_node_traffic(metrics.get_traffic());
                     self.services.host.slow_log.answer_name_query(&self.worker);
                 }

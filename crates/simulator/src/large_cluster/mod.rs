@@ -209,7 +209,9 @@ impl LargeCluster {
             self.speed_sample_time += SECOND;
             for (machine, &speed) in self.world.machines.iter().zip(&self.core_speeds) {
                 if let Some(member) = machine.get_member() {
-                    member.workers[0].worker.get_speed_estimator().record_sample(speed);
+                    let estimators =
+                        member.workers.iter().filter_map(|thread| thread.worker.find_speed_estimator());
+                    estimators.for_each(|estimator| estimator.record_sample(speed));
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! Keeps worker 0's copy of the catalog current, and answers linearizable queries from it.
+//! Keeps the node's copy of the catalog current, and answers linearizable queries from it.
 //!
 //! A query waits for the last page of a sync that was requested after its arrival. The nodes of a zone form groups, and
 //! only the last of each, its *relay*, syncs with the controller. For the relay, the sync of another node is a query. So
@@ -13,8 +13,9 @@ use zonemeta_protocol::{
     ControlResponse, Error, Feature, MonotonicTime, NodeId, Operation, Rejection, Reply, RequestBody,
 };
 
-use super::Worker;
-use crate::{ConnectionId, Effect};
+use super::CatalogCopy;
+use crate::ConnectionId;
+use crate::worker::WorkerHandle;
 
 /// A worker cannot tell which of its operations has failed, so a sync without an answer is repeated after this long.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
@@ -29,7 +30,7 @@ const MAX_HELD_QUERY_COUNT: usize = 16_384;
 const MAX_CURSOR_BYTES: usize = 64;
 const QUERY_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 25 };
 
-pub(super) struct HeldQuery {
+pub(crate) struct HeldQuery {
     pub connection: ConnectionId,
     pub request_id: u64,
     pub received_at: MonotonicTime,
@@ -83,23 +84,23 @@ fn validate_query(query: &CatalogQuery, cluster_version: u32) -> Result<(), Erro
     }
 }
 
-impl Worker {
-    /// Call on worker 0 with the controller's catalog version.
-    pub(super) fn follow_catalog(&mut self, version: u64) {
-        self.catalog.sync.announced_version = version;
+impl CatalogCopy {
+    /// Call with the controller's catalog version.
+    pub fn follow_version(&mut self, version: u64) {
+        self.sync.announced_version = version;
     }
 
-    pub(super) fn hold_catalog_query(&mut self, held: HeldQuery) -> Result<(), Rejection> {
-        validate_query(&held.query, self.context.cluster_version)
+    pub fn hold_query(&mut self, worker: &mut WorkerHandle, held: HeldQuery) -> Result<(), Rejection> {
+        validate_query(&held.query, worker.context.cluster_version)
             .map_err(|error| Rejection::InvalidArgument(error.message))?;
-        let sync = &mut self.catalog.sync;
+        let sync = &mut self.sync;
         if let CatalogQuery::FindNames { bucket_ids } = &held.query {
-            self.effect_buffer.admit_worker_read()?;
-            let names = self.catalog.cache.find_names(bucket_ids, sync.bounds);
+            worker.effect_buffer.admit_worker_read()?;
+            let names = self.cache.find_names(bucket_ids, sync.bounds);
             if names.len() == bucket_ids.len() {
                 let (size_bytes, reply) =
                     (names.len() * MAX_CURSOR_BYTES, Reply::Control(Box::new(ControlResponse::Names(names))));
-                self.effect_buffer.send_held_response(
+                worker.effect_buffer.send_held_response(
                     held.connection,
                     held.request_id,
                     held.received_at,
@@ -121,12 +122,12 @@ impl Worker {
     }
 
     /// Call at each tick.
-    pub(super) fn reject_expired_queries(&mut self) {
-        let now = self.context.now.monotonic;
-        self.catalog.sync.queries.retain(|(_, held)| {
+    pub fn reject_expired_queries(&mut self, worker: &mut WorkerHandle) {
+        let now = worker.context.now.monotonic;
+        self.sync.queries.retain(|(_, held)| {
             let is_expired = now - held.received_at >= held.timeout.min(MAX_HOLD_TIME);
             if is_expired {
-                self.effect_buffer.send_held_response(
+                worker.effect_buffer.send_held_response(
                     held.connection,
                     held.request_id,
                     held.received_at,
@@ -138,44 +139,44 @@ impl Worker {
         });
     }
 
-    /// Returns when [`Worker::advance_catalog`] is due.
-    pub(super) fn find_catalog_deadline(&self) -> Option<MonotonicTime> {
-        let has_answer = self.catalog.sync.has_answerable_query();
-        has_answer.then_some(self.context.now.monotonic).or(self.find_sync_deadline())
+    /// Returns when [`CatalogCopy::advance_queries`] is due.
+    pub fn find_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
+        let has_answer = self.sync.has_answerable_query();
+        has_answer.then_some(now).or(self.find_sync_deadline())
     }
 
     /// Call after each group of inputs.
-    pub(super) fn advance_catalog(&mut self) {
-        self.answer_queries();
-        if self.find_sync_deadline().is_some_and(|deadline| deadline <= self.context.now.monotonic) {
-            self.start_sync();
+    pub fn advance_queries(&mut self, worker: &mut WorkerHandle) {
+        self.answer_queries(worker);
+        if self.find_sync_deadline().is_some_and(|deadline| deadline <= worker.context.now.monotonic) {
+            self.start_sync(worker);
         }
     }
 
     /// Returns when the next sync is due, if one is needed.
     fn find_sync_deadline(&self) -> Option<MonotonicTime> {
-        let sync = &self.catalog.sync;
+        let sync = &self.sync;
         let is_needed = sync.queries.back().is_some_and(|(number, _)| *number >= sync.completed_number)
-            || sync.announced_version > self.catalog.cache.get_version();
+            || sync.announced_version > self.cache.get_version();
         is_needed.then_some(if sync.is_outstanding { sync.timeout_at } else { sync.next_sync_at })
     }
 
-    fn start_sync(&mut self) {
-        let (now, node_id) = (self.context.now.monotonic, self.context.node_id);
-        let sync = &mut self.catalog.sync;
+    fn start_sync(&mut self, worker: &mut WorkerHandle) {
+        let (now, node_id) = (worker.context.now.monotonic, worker.context.node_id);
+        let sync = &mut self.sync;
         if std::mem::replace(&mut sync.is_outstanding, true) {
             // Until a report is answered, only queries repeat the sync.
             (sync.relay_bypassed_until, sync.announced_version) = (now + RELAY_BYPASS_TIME, 0);
         }
-        let relay = find_relay(&self.context.map, node_id)
+        let relay = find_relay(&worker.context.map, node_id)
             .filter(|&(id, _)| id == node_id || now >= sync.relay_bypassed_until);
         let (relay_id, group_size) = relay.unwrap_or((node_id, 1));
         sync.last_number += 1;
         sync.timeout_at = now + SYNC_TIMEOUT;
-        sync.next_sync_at = now + SYNC_INTERVAL_PER_NODE * (self.context.map.nodes.len() / group_size) as u32;
-        let request =
-            CatalogSync { number: sync.last_number, after_version: self.catalog.cache.get_version() };
-        let operation = if !Feature::CatalogQueries.is_enabled(self.context.cluster_version) {
+        sync.next_sync_at =
+            now + SYNC_INTERVAL_PER_NODE * (worker.context.map.nodes.len() / group_size) as u32;
+        let request = CatalogSync { number: sync.last_number, after_version: self.cache.get_version() };
+        let operation = if !Feature::CatalogQueries.is_enabled(worker.context.cluster_version) {
             ControlRequest::ListChanges { after_version: request.after_version }.into()
         } else if relay_id == node_id {
             ControlRequest::SyncCatalog(request).into()
@@ -183,37 +184,36 @@ impl Worker {
             let body = Box::new(RequestBody::QueryCatalog(CatalogQuery::Sync(request)));
             Operation::CallNode { node_id: relay_id, body }
         };
-        self.effect_buffer.effects.push(Effect::RunOperation(operation));
+        worker.run_operation(operation);
     }
 
     /// Takes the answer to `ListChanges`.
-    pub(super) fn handle_catalog_changes(&mut self, changes: Vec<CatalogEntry>) {
-        self.catalog.sync.is_outstanding = false;
+    pub fn handle_changes(&mut self, changes: Vec<CatalogEntry>) {
+        self.sync.is_outstanding = false;
         // The controller's version can be above that of its last entry.
-        self.catalog.sync.announced_version = if changes.is_empty() { 0 } else { u64::MAX };
-        self.catalog.has_unstored_changes |= !changes.is_empty();
-        self.catalog.cache.apply_changes(changes);
+        self.sync.announced_version = if changes.is_empty() { 0 } else { u64::MAX };
+        self.has_unstored_changes |= !changes.is_empty();
+        self.cache.apply_changes(changes);
     }
 
-    pub(super) fn finish_sync(&mut self, changes: CatalogChanges) {
+    pub fn finish_sync(&mut self, changes: CatalogChanges) {
         let CatalogChanges { request, bounds, is_last_page, .. } = changes;
         // Only a controller that a recovery has superseded can be behind a copy.
         if bounds.version < request.after_version {
             return;
         }
-        let copy = &mut self.catalog;
-        copy.sync.is_outstanding &= request.number != copy.sync.last_number;
-        copy.sync.announced_version = copy.sync.announced_version.max(bounds.version);
-        copy.has_unstored_changes |= copy.cache.apply_sync(changes);
-        if is_last_page && request.number > copy.sync.completed_number {
-            (copy.sync.completed_number, copy.sync.bounds) = (request.number, bounds);
+        self.sync.is_outstanding &= request.number != self.sync.last_number;
+        self.sync.announced_version = self.sync.announced_version.max(bounds.version);
+        self.has_unstored_changes |= self.cache.apply_sync(changes);
+        if is_last_page && request.number > self.sync.completed_number {
+            (self.sync.completed_number, self.sync.bounds) = (request.number, bounds);
         }
     }
 
     /// Leaves the queries beyond the reply budget of this round to the next.
-    fn answer_queries(&mut self) {
-        let (cache, sync) = (&self.catalog.cache, &mut self.catalog.sync);
-        while sync.has_answerable_query() && self.effect_buffer.has_worker_reply_capacity() {
+    fn answer_queries(&mut self, worker: &mut WorkerHandle) {
+        let (cache, sync) = (&self.cache, &mut self.sync);
+        while sync.has_answerable_query() && worker.effect_buffer.has_worker_reply_capacity() {
             let (_, held) = sync.queries.pop_front().expect("a query is answerable");
             let response = cache.answer_query(&held.query, sync.bounds);
             let entry_bytes = if let ControlResponse::Entry(entry) = &response {
@@ -223,7 +223,7 @@ impl Worker {
             };
             let reply = Reply::Control(Box::new(response));
             let size_bytes = entry_bytes + reply.estimate_read_bytes();
-            self.effect_buffer.send_held_response(
+            worker.effect_buffer.send_held_response(
                 held.connection,
                 held.request_id,
                 held.received_at,

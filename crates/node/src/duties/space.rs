@@ -1,4 +1,4 @@
-//! Decides which writes the disk has room for. Worker 0 does this for the node, and its heartbeats tell the leaders.
+//! Decides which writes the disk has room for. The node's heartbeats tell the leaders.
 //!
 //! Free space is measured once a second, and sooner if much was logged. In between,
 //! every logged byte that is not flushed yet counts twice: in the log, and in a table.
@@ -11,9 +11,9 @@ use zonemeta_protocol::DiskFullness;
 use zonemeta_replication::row_keys::{STANDBY_ARCHIVE_FAMILY, TAIL_ARCHIVE_FAMILY};
 use zonemeta_storage::DiskSpace;
 
-use super::Worker;
 use crate::effect::JobResult;
 use crate::peer_frame::FrameBody;
+use crate::worker::WorkerHandle;
 use crate::{Effect, Job, NodeSettings, PeerFrame};
 
 /// What leaders may admit until they learn of a change: this fraction of a small disk.
@@ -32,16 +32,16 @@ const ROW_REPAIR_DIVISOR: u64 = 4;
 const MIN_ROW_REPAIR_DIVISOR: u64 = 8;
 
 #[derive(Default)]
-pub(super) struct SpaceState {
-    pub measured: Option<DiskSpace>,
+pub(crate) struct SpaceMonitor {
+    measured: Option<DiskSpace>,
     /// The flushed log bytes at the start of that measurement, and of the one in progress.
     measured_flushed_bytes: u64,
     pending_flushed_bytes: Option<u64>,
     /// The logged bytes at the start of the latest measurement.
     measured_log_bytes: u64,
-    pub fullness: DiskFullness,
+    fullness: DiskFullness,
     /// The free space above the level at which puts are refused.
-    pub usable_bytes: u64,
+    usable_bytes: u64,
     /// The space that the outstanding grants of all leaders may take. `None` before the first measurement.
     grantable_bytes: Option<u64>,
     /// Whether the latest grant was a limit.
@@ -61,63 +61,86 @@ fn compute_thresholds(settings: &NodeSettings, total_bytes: u64, merge_reserve_b
     (exhausted_bytes, min_free_bytes.max(exhausted_bytes + 2 * margin_bytes))
 }
 
-impl Worker {
-    pub(super) fn measure_disk_space(&mut self) {
-        if self.space.pending_flushed_bytes.is_none() {
-            self.space.pending_flushed_bytes = Some(self.log.get_flushed_bytes());
-            self.space.measured_log_bytes = self.log.sum_submitted_bytes();
-            let node = self.node.clone();
+impl SpaceMonitor {
+    pub fn find_measurement(&self) -> Option<DiskSpace> {
+        self.measured
+    }
+
+    pub fn get_fullness(&self) -> DiskFullness {
+        self.fullness
+    }
+
+    pub fn get_usable_bytes(&self) -> u64 {
+        self.usable_bytes
+    }
+
+    pub fn handle_tick(&mut self, worker: &mut WorkerHandle) {
+        self.update_disk_fullness(worker);
+        self.grant_space(worker);
+    }
+
+    pub fn measure_disk_space(&mut self, worker: &mut WorkerHandle) {
+        if self.pending_flushed_bytes.is_none() {
+            self.pending_flushed_bytes = Some(worker.log.get_flushed_bytes());
+            self.measured_log_bytes = worker.log.sum_submitted_bytes();
+            let node = worker.node.clone();
             let job = Job::new(false, move |_| node.disk.get_space().map(JobResult::DiskSpace));
-            self.effect_buffer.effects.push(Effect::Run(job));
+            worker.effect_buffer.effects.push(Effect::Run(job));
         }
     }
 
-    pub(super) fn handle_disk_space(&mut self, space: DiskSpace) {
-        self.space.measured = Some(space);
-        self.space.measured_flushed_bytes = self.space.pending_flushed_bytes.take().unwrap_or_default();
-        self.update_disk_fullness();
+    pub fn handle_disk_space(&mut self, worker: &mut WorkerHandle, space: DiskSpace) {
+        self.measured = Some(space);
+        self.measured_flushed_bytes = self.pending_flushed_bytes.take().unwrap_or_default();
+        self.update_disk_fullness(worker);
         let shards =
-            self.context.map.shards.iter().filter(|shard| shard.has_replica_on(self.context.node_id));
-        self.node.change_log_budget.update_limit(
-            &*self.context.engine,
+            worker.context.map.shards.iter().filter(|shard| shard.has_replica_on(worker.context.node_id));
+        worker.node.change_log_budget.update_limit(
+            &*worker.context.engine,
             shards.map(|shard| shard.id),
             space.total_bytes,
-            self.space.usable_bytes,
+            self.usable_bytes,
         );
     }
 
-    /// Call at each tick.
-    pub(super) fn update_disk_fullness(&mut self) {
-        self.context.are_archives_full = self.node.checkpoints.are_archives_full.load(Ordering::Relaxed);
-        let Some(DiskSpace { total_bytes, available_bytes }) = self.space.measured else { return };
-        let engine = &self.context.engine;
+    fn update_disk_fullness(&mut self, worker: &mut WorkerHandle) {
+        worker.context.are_archives_full = worker.node.checkpoints.are_archives_full.load(Ordering::Relaxed);
+        let Some(DiskSpace { total_bytes, available_bytes }) = self.measured else { return };
+        let engine = &worker.context.engine;
         let (merge_reserve_bytes, margin_bytes) =
             (engine.estimate_merge_reserve_bytes(), compute_margin(total_bytes));
         let (exhausted_bytes, min_free_bytes) =
-            compute_thresholds(&self.node.settings, total_bytes, merge_reserve_bytes);
+            compute_thresholds(&worker.node.settings, total_bytes, merge_reserve_bytes);
         engine.set_free_space_target(min_free_bytes + min_free_bytes / 2);
-        let log_bytes = self.log.sum_submitted_bytes();
-        let free_bytes = available_bytes.saturating_sub(2 * (log_bytes - self.space.measured_flushed_bytes));
+        let log_bytes = worker.log.sum_submitted_bytes();
+        let free_bytes = available_bytes.saturating_sub(2 * (log_bytes - self.measured_flushed_bytes));
         // Puts stop above the margin that stays for deletes.
-        self.space.grantable_bytes =
+        self.grantable_bytes =
             Some(free_bytes.saturating_sub(exhausted_bytes + margin_bytes).max(margin_bytes));
-        self.context
+        worker
+            .context
             .space_limits
             .set_catch_up_bytes(free_bytes.saturating_sub(merge_reserve_bytes + margin_bytes) / 2);
-        self.space.usable_bytes = free_bytes.saturating_sub(min_free_bytes);
+        self.usable_bytes = free_bytes.saturating_sub(min_free_bytes);
         let repair_bytes =
-            (self.space.usable_bytes / ROW_REPAIR_DIVISOR).max(margin_bytes / MIN_ROW_REPAIR_DIVISOR);
-        self.context.space_limits.set_row_repair_rate(repair_bytes / self.node.settings.worker_count as u64);
+            (self.usable_bytes / ROW_REPAIR_DIVISOR).max(margin_bytes / MIN_ROW_REPAIR_DIVISOR);
+        worker
+            .context
+            .space_limits
+            .set_row_repair_rate(repair_bytes / worker.node.settings.worker_count as u64);
         let archive_bytes = engine.estimate_size_bytes(&[STANDBY_ARCHIVE_FAMILY], &[TAIL_ARCHIVE_FAMILY + 1]);
-        let are_archives_full = archive_bytes > self.space.usable_bytes / ARCHIVE_DIVISOR;
-        self.node.checkpoints.are_archives_full.store(are_archives_full, Ordering::Relaxed);
-        let fullness = self.add_repair_state(match free_bytes {
-            _ if free_bytes < exhausted_bytes => DiskFullness::Exhausted,
-            _ if free_bytes < min_free_bytes => DiskFullness::Full,
-            _ => DiskFullness::Available,
-        });
+        let are_archives_full = archive_bytes > self.usable_bytes / ARCHIVE_DIVISOR;
+        worker.node.checkpoints.are_archives_full.store(are_archives_full, Ordering::Relaxed);
+        let fullness = self.add_repair_state(
+            worker,
+            match free_bytes {
+                _ if free_bytes < exhausted_bytes => DiskFullness::Exhausted,
+                _ if free_bytes < min_free_bytes => DiskFullness::Full,
+                _ => DiskFullness::Available,
+            },
+        );
         match fullness {
-            _ if fullness == self.space.fullness => {}
+            _ if fullness == self.fullness => {}
             DiskFullness::Available => tracing::info!(free_bytes, "the disk has room for puts again"),
             DiskFullness::Full => {
                 tracing::warn!(free_bytes, min_free_bytes, "the disk is nearly full; refusing puts")
@@ -130,17 +153,17 @@ impl Worker {
                 "the disk has no room for this node's repair; its replicas fall behind while two other voters run"
             ),
         }
-        self.space.fullness = fullness;
-        if log_bytes > self.space.measured_log_bytes + margin_bytes / 4 {
-            self.measure_disk_space();
+        self.fullness = fullness;
+        if log_bytes > self.measured_log_bytes + margin_bytes / 4 {
+            self.measure_disk_space(worker);
         }
     }
 
     /// A shortage counts for as long as the disk stays exhausted.
-    fn add_repair_state(&self, level: DiskFullness) -> DiskFullness {
-        let has_shortage = self.context.space_limits.take_shortage()
-            || self.space.fullness == DiskFullness::ExhaustedDuringRepair;
-        let keeps_abandoned_data = || self.node.rebuild.keeps_abandoned_data();
+    fn add_repair_state(&self, worker: &WorkerHandle, level: DiskFullness) -> DiskFullness {
+        let has_shortage = worker.context.space_limits.take_shortage()
+            || self.fullness == DiskFullness::ExhaustedDuringRepair;
+        let keeps_abandoned_data = || worker.node.rebuild.keeps_abandoned_data();
         match level {
             DiskFullness::Full if keeps_abandoned_data() => DiskFullness::FullDuringRepair,
             DiskFullness::Exhausted if has_shortage || keeps_abandoned_data() => {
@@ -150,23 +173,21 @@ impl Worker {
         }
     }
 
-    /// Call at each tick. Every peer may lead shards with a voter on this node, and so may the node itself.
-    pub(super) fn grant_space(&mut self) {
-        let backlogs = self.shards.values().flat_map(|shard| shard.replica.iter_backlogs());
-        self.context.space_limits.record_backlogs(self.index, backlogs);
-        let Some(grantable_bytes) = self.space.grantable_bytes else { return };
-        let (now, peers) = (self.context.now.monotonic, &self.context.view.peers);
-        self.context.space_limits.remove_expired_grants(now);
+    /// Every peer may lead shards with a voter on this node, and so may the node itself.
+    fn grant_space(&mut self, worker: &mut WorkerHandle) {
+        let Some(grantable_bytes) = self.grantable_bytes else { return };
+        let (now, peers) = (worker.context.now.monotonic, &worker.context.view.peers);
+        worker.context.space_limits.remove_expired_grants(now);
         let share_bytes = grantable_bytes / 2 / OUTSTANDING_GRANT_COUNT / (peers.len() as u64 + 1);
         let grant = (share_bytes < MAX_GRANT_BYTES).then_some(share_bytes as u32);
-        if !std::mem::replace(&mut self.space.has_limited_leaders, grant.is_some()) && grant.is_none() {
+        if !std::mem::replace(&mut self.has_limited_leaders, grant.is_some()) && grant.is_none() {
             return;
         }
-        self.context.space_limits.record_grant(now, self.context.node_id, grant);
+        worker.context.space_limits.record_grant(now, worker.context.node_id, grant);
 
         for peer in peers.iter().filter(|peer| peer.is_echoing(now)) {
             let frame = PeerFrame(FrameBody::SpaceGrant(grant));
-            self.effect_buffer.effects.push(Effect::Send { to: peer.node_id, frame });
+            worker.effect_buffer.effects.push(Effect::Send { to: peer.node_id, frame });
         }
     }
 }
