@@ -48,7 +48,7 @@ Four tests of lost writes had never been seen to fail. With the fixes of `5ffdf3
 
 ## The cost of a seed
 
-The profile is flat: `memmove` has 7%, the allocator 4%, and no function of ours over 3%. We changed no code for speed.
+The profile is flat: `memmove` has 7%, the allocator 4%, and no function of ours over 3%.
 Each pair below ran once, side by side on the busy machine.
 
 | Build | Processor time per seed |
@@ -58,3 +58,20 @@ Each pair below ran once, side by side on the busy machine.
 
 A profile of one unit gives 16 units little, probably because it names local functions by their unit. It also stops matching once a version or a dependency changes the symbol names.
 Fat link-time optimization took 15 minutes per build on that machine, so the long runs used the thin kind, with the symbol names held fixed.
+The script now uses the thin kind too.
+
+### Churn
+
+We expected 6 s per churn seed, and a large waste. That figure did not reproduce: 2,000 seeds took 1.57 s each in a release build. A seed has 45 simulated seconds and 250,000 events on 9 to 12 nodes.
+
+| Part | Share of the samples | Change |
+|---|--:|---|
+| The invariants, every 20 ms | 14% | None. Checking less often would check less |
+| Ticks of workers, without merges | 14% | None |
+| Heartbeats | 9% | None |
+| Merges, mostly plans that found nothing | 9.6% | 4.4%: an idle merge waits for the engine's next event or poll, as the server's thread does |
+| Flushes, at the tiny checkpoint sizes | 6% | None |
+| The length of the boot marker, summed over all its unsynced writes at each write | 2.6% | 0.4%: the in-memory file keeps its length |
+
+With both changes and the script's build, 16 churn seeds took 1.01 s each instead of 1.58 s, and 48 ordinary ones 0.59 s instead of 0.87 s, in one run of each pair side by side.
+No simulated time is idle: the 5 s before a zone's loss are the promise, and the rest is the outage and its repair. One failure per seed instead of three would only change the unit.
