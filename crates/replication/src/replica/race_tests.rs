@@ -9,6 +9,7 @@ use zonemeta_storage::TableChunk;
 use zonemeta_storage::memory::MemoryEngine;
 
 use super::Replica;
+use super::data_state::DataState;
 use crate::log_record::{EntryId, StoredEntry};
 use crate::membership::{MembershipChange, Role};
 use crate::message::{Body, Kind, RaftMessage};
@@ -115,6 +116,34 @@ fn commit_no_replaced_entry_when_an_installation_finishes() {
     replica.finish_installation(&mut context);
     assert!(replica.data.is_complete());
     assert_ne!(replica.raft.find_entry_term(replica.raft.get_commit_index()), Some(3));
+}
+
+#[test]
+fn accept_the_tail_during_an_installation() {
+    let (mut replica, mut context) = start_tail_at(10);
+    let offer = build_offer(&replica, 10);
+    let term = offer.term;
+    assert!(send_offer(&mut replica, &mut context, offer));
+    assert_eq!(replica.data.get_state(), DataState::AcceptingTail { term });
+    replica.begin_installation();
+    for (term, is_accepted) in [(term, true), (term + 1, false)] {
+        let append = RaftMessage { kind: Kind::Append, term, ..RaftMessage::default() };
+        assert_eq!(replica.accepts_entries(&context, &append), is_accepted, "term {term}");
+    }
+}
+
+#[test]
+fn start_no_tail_whose_flush_ends_after_an_installation() {
+    let (mut replica, mut context) = start_voter(2, &[]);
+    let (grant, offer) = (build_offer(&replica, 10), build_offer(&replica, 12));
+    let (leader, term) = (grant.header.replica_id, grant.term);
+    replica.handle_tail_message(&mut context, leader, super::tail::TailMessage::Grant(grant.into())).unwrap();
+    assert!(send_offer(&mut replica, &mut context, offer));
+    replica.begin_installation();
+    replica.finish_installation(&mut context);
+    replica.start_tail(&mut context, leader, term);
+    replica.advance(&mut context).unwrap();
+    assert_eq!((replica.data.get_state(), replica.get_applied_index()), (DataState::Complete, 12));
 }
 
 #[test]
