@@ -228,7 +228,7 @@ fn ignore_cancellation_once_target_votes() {
 }
 
 #[test]
-fn keep_extra_copy_current_without_counting_it_and_drop_it() {
+fn keep_extra_copy_caught_up_without_counting_it_and_drop_it() {
     let (mut cluster, [leader, successor, third]) = Cluster::start();
     let extra = cluster.add_node(successor);
     cluster[third].power_off();
