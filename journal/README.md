@@ -80,6 +80,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [The checks before release 0.4.0](release-0.4.0.md)
 - [CPU per request](request-cpu.md)
 - [The memory of requests](request-memory.md)
+- [One memory pool](memory-pool.md)
 - [Reads that miss every cache](resumable-reads.md)
 - [The grace period and the outcome retention as cluster settings](retention-periods.md)
 - [The roofline of zone-loss capacity](roofline.md)

@@ -9,7 +9,7 @@ code looked for the others in `5320919e`, by reading and by text counts. **None 
 | One verdict on a peer's health, with its start time | **Built since:** [`NodeHealth`](one-health-verdict.md) has the only `is_down`, and dates each failure for every leader. Heartbeats and load reports remain its two sources | None. A new leader restarted a lossy voter's downtime; [that is fixed](bugs/lossy-voter-gets-no-standbys.md) by the field `heavy_loss_since` and by a shorter delay for an unknown start |
 | Typed states for a replica's data and a follower's progress | **Built since:** [`DataState` and `FollowerState`](typed-states.md), each with its transitions and invariants in one module. "Current" means only "not rolled back" | None was expected to end |
 | Node-wide duties outside `Worker`; one interface for rollback protection | 21 lines test for worker 0, against 17 in 0.3.0. `Worker` has methods in 30 files and `Replica` in 35, against 26 and 32. Rollback checks, suspensions, witnesses and the new boot marker are separate types | None was expected to end |
-| One memory pool with reservations | Separate budgets in `objects/memory.rs`, `node/admission`, `http`, `client` and `transport`, and the catalog's share. Their sum can exceed a small node's limit | [`exceed_memory_with_full_catalog`](bugs/catalog-exceeds-memory-limit.md) and [`exceed_charged_memory_with_locations`](bugs/garbage-listings-exceed-proxy-memory.md). A pool alone would not bound [incomplete frames](bugs/small-requests-exceed-memory-limit.md), which need credits in the protocol |
+| One memory pool with reservations | **Built after the review:** [the pool](memory-pool.md) replaces the budgets of `objects`, `http`, `client` and `transport`, and also counts admitted requests and the catalog | The two that it was expected to end are gone, and so are incomplete native frames. [Incomplete HTTP requests](bugs/small-requests-exceed-memory-limit.md) remain |
 | One client peer per IP address | [Built](client-peers.md) after this review. The rotation among a name's addresses is removed | None |
 
 **Result.** Eight of the 13 are gone: seven with version 5, and the lossy voter's. Five remain, each with its test in the [known issues](../docs/known-issues.md). None of the five loses data or gives a wrong answer.

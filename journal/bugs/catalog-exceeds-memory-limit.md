@@ -15,7 +15,7 @@
 **Smaller nodes.** At first the limit was only the leader's. From cluster version 6 on, a node whose catalog has half of its own limit reports that limit with each measurement, and the
 controller applies the lowest. A limit stays while its node is down, and ends after three measurements without it. It is not replicated, so a new leader lacks it until the node reports.
 
-**Limits.** The share overlaps the other budgets, so a full catalog and an overload together can still [exceed the limit](#still-open-a-full-catalog-during-two-overloads). A catalog that is already larger stays so, and the node logs a warning
+**Limits.** Until [the pool](../memory-pool.md), the share overlapped the other budgets, so a full catalog and an overload together could [exceed the limit](#a-full-catalog-during-two-overloads). A catalog that is already larger stays so, and the node logs a warning
 (`known_issue_exceed_catalog_memory_that_is_lowered_below_the_existing_names`). No name can be removed. Refusing the start was rejected: it would stop every node of a cluster in which 0.2.0 created more names, and
 a node that exceeds this share usually still runs.
 
@@ -28,7 +28,7 @@ although reads and writes must continue without it. The prototype was discarded.
 
 **Tests.** `refuse_only_new_names_beyond_the_memory_of_the_catalog`, `refuse_new_bucket_names_beyond_the_memory_of_the_smallest_node`.
 
-## Still open: a full catalog during two overloads
+## A full catalog during two overloads
 
 These are the peak MiB of the controller's leader with all the names that the limit allows. They precede [the smaller shares](zone-loss-exceeds-cgroup.md).
 
@@ -40,4 +40,6 @@ These are the peak MiB of the controller's leader with all the names that the li
 
 **Failed attempt.** A build with a quarter of the [limit on requests](small-requests-exceed-memory-limit.md) stayed at 236 MiB. It would leave every node of 256 MiB 1,638 requests and 819 HTTP connections, whatever its catalog, and was discarded.
 
-**Test.** `known_issue_exceed_memory_with_full_catalog_and_overload` checks the sum of the shares.
+**Fix.** The names and the requests reserve from [one pool](../memory-pool.md), so only a node with a large catalog admits fewer requests.
+
+**Test.** `fit_every_class_and_any_catalog_beside_the_engine_and_the_log` checks the sum.

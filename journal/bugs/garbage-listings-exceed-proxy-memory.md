@@ -19,7 +19,7 @@ The first entry always stays, and visits the later buckets in smaller groups.
 
 **Cost.** Concurrent listings get shorter pages, and scan the omitted entries again. That halved the rate in the last row.
 
-**Limits.** A proxy charges no native operation for the locations in its result, which can take 4 MiB per page. The last row shows that.
+**Locations.** The last row shows that a proxy charged no native operation for the locations in its result, which can take 4 MiB per page. With [the pool](../memory-pool.md), a listing is charged for each reply that it keeps.
 
 **Tests.** `keep_garbage_listings_of_recreated_bucket_within_charged_memory` and `list_every_entry_in_short_pages_while_other_listings_hold_the_shared_memory`.
-`known_issue_exceed_charged_memory_with_locations_in_garbage_listings` shows the limit: a client that admits 8 MiB holds 40 MiB of locations.
+In `charge_garbage_listings_for_the_locations_that_they_hold`, a client that admits 8 MiB held 40 MiB of locations before that.

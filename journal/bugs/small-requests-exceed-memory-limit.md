@@ -25,13 +25,17 @@ two interfaces, which shared one limit, now have one each.
 
 **Tests.** `limit_small_requests_by_the_memory_share`, `limit_http_connections_by_the_memory_limit`.
 
-## Still open: requests that have not arrived completely
+## Requests that have not arrived completely
 
-The last three rows have no budget of bytes. Each request is dropped after 10 to 30 s. Slow senders suffice: 200 that each sent a frame of 1.5 MB at 1 MB/s took a node to 270 MiB.
+The last three rows had no budget of bytes. Each request is dropped after 10 to 30 s. Slow senders suffice: 200 that each sent a frame of 1.5 MB at 1 MB/s took a node to 270 MiB.
 
 **Failed attempt.** A prototype counted incomplete frames toward a worker's unsent responses, so that the largest connections are closed at 64 MiB. The last row fell to 163 MiB. But 106 of those 200
 steady senders lost their connection, where all had been answered. A write then has an unknown outcome, and its retry causes the same load. It was discarded.
 
 **Not built.** The node could stop reading all but a few large frames. Stalled senders would then block every other caller's large requests, and those behind them, for 20 s at a time.
 
-**Test.** `known_issue_exceed_memory_limit_with_incomplete_frames`.
+**Fix for native frames.** A frame reserves its bytes in [the pool](../memory-pool.md) as they arrive. Without memory, the reader answers `retry_later` to the ID at the frame's start, and discards the rest.
+
+**Still open.** The two rows of HTTP. hyper holds that memory, for headers before any request exists, and for each refused stream while its body is discarded.
+
+**Tests.** `stay_within_memory_limit_under_incomplete_frames`, `known_issue_exceed_memory_limit_with_incomplete_http_requests`.

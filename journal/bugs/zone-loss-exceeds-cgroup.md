@@ -25,4 +25,4 @@ memory. Larger nodes are unchanged, because most budgets have reached their uppe
 
 The runs took 7% longer, which includes loading the objects. The other published figures for nodes below 1,792 MiB were not measured again.
 
-**Test.** `fit_the_http_budgets_beside_the_other_shares` checks the sum. The load itself takes two minutes.
+**Test.** `fit_every_class_and_any_catalog_beside_the_engine_and_the_log` checks the sum. The load itself takes two minutes.

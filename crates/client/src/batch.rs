@@ -1,9 +1,9 @@
 //! Batches: independent operations with one deadline and a result each.
 
-use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::mpsc;
+use zonemeta_memory::{MemoryClass, Reservation};
 use zonemeta_protocol::limits::{MAX_BATCH_ITEMS, validate_range};
 use zonemeta_protocol::{Error, ErrorCode, Operation, Output};
 
@@ -23,40 +23,8 @@ const MAX_OUTSTANDING_WRITE_BYTES: usize = 2 << 20;
 const TIMEOUT_PER_STALL: u32 = 16;
 /// Once the records of a batch have this size, its remaining gets fail with `retry_later`.
 const MAX_RECORD_BYTES: usize = 16 << 20;
-/// Smaller records need no share of [`RecordBudget`].
+/// Smaller records need no reservation.
 const MIN_LARGE_RECORD_BYTES: usize = 2 << 10;
-/// One full batch, whose last record may start just below [`MAX_RECORD_BYTES`] and has less than 2 MiB.
-const MIN_BUDGET_BYTES: usize = MAX_RECORD_BYTES + (2 << 20);
-const DEFAULT_BUDGET_BYTES: usize = 4 * MAX_RECORD_BYTES;
-static RECORD_BUDGET: OnceLock<RecordBudget> = OnceLock::new();
-
-/// Bounds the large records in all unfinished batches of the process.
-struct RecordBudget {
-    /// One per byte.
-    permits: Semaphore,
-    limit_bytes: usize,
-}
-
-impl RecordBudget {
-    fn new(limit_bytes: usize) -> RecordBudget {
-        RecordBudget { permits: Semaphore::new(limit_bytes), limit_bytes }
-    }
-
-    fn is_contended(&self) -> bool {
-        self.permits.available_permits() < self.limit_bytes / 4 * 3
-    }
-}
-
-fn get_record_budget() -> &'static RecordBudget {
-    RECORD_BUDGET.get_or_init(|| RecordBudget::new(DEFAULT_BUDGET_BYTES))
-}
-
-/// Limits the records in all unfinished batches of the process to `limit_bytes`, or to one full batch if that is more.
-/// The default is 64 MiB. Has no effect after an earlier call, or after the first batch of gets.
-pub fn initialize_batch_budget(limit_bytes: usize) {
-    RECORD_BUDGET
-        .get_or_init(|| RecordBudget::new(limit_bytes.clamp(MIN_BUDGET_BYTES, Semaphore::MAX_PERMITS)));
-}
 
 impl Client {
     /// Runs up to 1,000 operations concurrently, in no defined order, and returns their results in request
@@ -77,7 +45,8 @@ impl Client {
             outstanding_write_bytes: 0,
             stalled_write_bytes: 0,
             record_bytes: 0,
-            permits: Vec::new(),
+            reservation: self.memory.get_account(MemoryClass::BatchRecords).reserve_bytes(0),
+            large_record_bytes: 0,
         };
         let start_time = Instant::now();
         let mut operations: Vec<_> = operations.into_iter().enumerate().collect();
@@ -90,7 +59,7 @@ impl Client {
                 batch.outstanding_write_bytes += batch.write_sizes[index];
             }
             if is_get && batch.record_bytes >= MAX_RECORD_BYTES {
-                batch.results[index] = Some(Err(build_size_error()));
+                batch.results[index] = Some(Err(batch.build_size_error()));
                 continue;
             }
             let timeout = options.timeout.saturating_sub(start_time.elapsed());
@@ -117,15 +86,9 @@ struct Batch {
     /// Like `stalled_count`, for the limit of writes.
     stalled_write_bytes: usize,
     record_bytes: usize,
-    permits: Vec<SemaphorePermit<'static>>,
-}
-
-fn build_size_error() -> Error {
-    let message = format!(
-        "records reached the limit of {MAX_RECORD_BYTES} bytes in this batch, or {} in all batches",
-        get_record_budget().limit_bytes
-    );
-    build_retry_later(message, None)
+    reservation: Reservation,
+    /// The latest record in `reservation`.
+    large_record_bytes: usize,
 }
 
 fn is_get(operation: &Operation) -> bool {
@@ -136,6 +99,14 @@ fn is_get(operation: &Operation) -> bool {
 }
 
 impl Batch {
+    fn build_size_error(&self) -> Error {
+        let message = format!(
+            "records reached the limit of {MAX_RECORD_BYTES} bytes in this batch, or {} in all batches",
+            self.reservation.get_account().get_limit_bytes()
+        );
+        build_retry_later(message, None)
+    }
+
     async fn wait_for_capacity(&mut self, is_get: bool, stall_timeout: Duration) {
         while !self.has_capacity(is_get) {
             match tokio::time::timeout(stall_timeout, self.receive_result()).await {
@@ -156,24 +127,20 @@ impl Batch {
     }
 
     fn compute_get_limit(&self) -> usize {
-        let expects_large_records = self
-            .permits
-            .last()
-            .is_some_and(|permit| permit.num_permits() * MAX_OUTSTANDING_GET_COUNT > MAX_RECORD_BYTES)
-            || (self.record_bytes == 0 && get_record_budget().is_contended());
+        let account = self.reservation.get_account();
+        let expects_large_records = self.large_record_bytes * MAX_OUTSTANDING_GET_COUNT > MAX_RECORD_BYTES
+            || (self.record_bytes == 0 && account.get_used_bytes() > account.get_limit_bytes() / 4);
         if expects_large_records { MAX_OUTSTANDING_LARGE_GET_COUNT } else { MAX_OUTSTANDING_GET_COUNT }
     }
 
     fn reserve_bytes(&mut self, size_bytes: usize) -> bool {
         let is_full = self.record_bytes >= MAX_RECORD_BYTES;
         self.record_bytes += size_bytes;
-        size_bytes < MIN_LARGE_RECORD_BYTES
-            || (!is_full
-                && get_record_budget()
-                    .permits
-                    .try_acquire_many(size_bytes as u32)
-                    .map(|permit| self.permits.push(permit))
-                    .is_ok())
+        if size_bytes < MIN_LARGE_RECORD_BYTES {
+            return true;
+        }
+        self.large_record_bytes = size_bytes;
+        !is_full && self.reservation.try_set_size(self.reservation.get_size_bytes() + size_bytes)
     }
 
     /// Returns false if no result can arrive any more.
@@ -182,7 +149,7 @@ impl Batch {
         if let Ok(Output::Record(record)) = &result
             && !self.reserve_bytes(record.content.estimate_size_bytes())
         {
-            (result, self.record_bytes) = (Err(build_size_error()), MAX_RECORD_BYTES);
+            (result, self.record_bytes) = (Err(self.build_size_error()), MAX_RECORD_BYTES);
         }
         self.results[tag as usize] = Some(result);
         self.outstanding_count -= 1;

@@ -6,6 +6,7 @@ use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
+use zonemeta_memory::MemoryPool;
 use zonemeta_protocol::{
     ArbiterNeed, ClusterChange, ClusterStatus, Error, ErrorCode, Operation, Output, PlacementRequest,
     PlacementResponse, PlacementStatus, RequestId, ShardId, ShardVerification, build_uuid,
@@ -26,6 +27,7 @@ pub struct Client {
     submissions: mpsc::UnboundedSender<Submission>,
     pub(crate) options: Options,
     traffic: Arc<TrafficCounter>,
+    pub(crate) memory: MemoryPool,
     /// Owned by its task.
     pub(crate) driver: Weak<Mutex<Driver>>,
 }
@@ -50,7 +52,7 @@ impl Client {
     pub fn new(config: ClientConfig) -> Result<Client, Error> {
         validate_endpoints(&config.core.endpoints)?;
         let (submissions, receiver) = mpsc::unbounded_channel();
-        let options = config.options;
+        let (options, memory) = (config.options, config.core.memory.clone());
         let traffic = Arc::<TrafficCounter>::default();
         let driver = Driver::new(config, receiver, Arc::clone(&traffic))
             .map_err(|error| Error::new(ErrorCode::RetryLater, format!("cannot create a timer: {error}")))?;
@@ -60,7 +62,7 @@ impl Client {
         tokio::spawn(tokio::task::unconstrained(std::future::poll_fn(move |context| {
             task_driver.lock().unwrap().poll_inputs(context)
         })));
-        Ok(Client { submissions, options, traffic, driver })
+        Ok(Client { submissions, options, traffic, memory, driver })
     }
 
     /// Returns what this client and its clones have sent.

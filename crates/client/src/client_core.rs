@@ -9,11 +9,11 @@ use zonemeta_protocol::{
     CatalogEntry, ClusterMap, Error, ErrorCode, MonotonicTime, Now, Operation, Output, Reply, Response,
 };
 
-use crate::bucket_shares::BucketShares;
 use crate::buckets::Buckets;
 use crate::effects::{ConnectionId, Disconnect, Effect, OperationId, Timer};
 use crate::errors::build_retry_later;
 use crate::keys::{LookupKey, OperationKey, Source};
+use crate::operation_memory::{Charge, MemoryCounter, estimate_kept_bytes};
 use crate::options::{CoreSettings, Options, RetryPolicy};
 use crate::prefetch::{PrefetchingMap, prefetch_value};
 use crate::routing::call::{CallResult, Failure, Owner};
@@ -23,14 +23,12 @@ use crate::tasks::context::{Context, Progress, Wait};
 use crate::tasks::event::Event;
 use crate::tasks::replies::expect_entry;
 use crate::tasks::task::Task;
-use crate::validation::{estimate_size_bytes, validate_operation};
+use crate::validation::validate_operation;
 
 struct RunningOperation {
     task: Task,
     progress: Progress,
-    size_bytes: usize,
-    /// Set if `size_bytes` counts toward one of the [`BucketShares`].
-    share_index: Option<u8>,
+    charge: Charge,
     shared_read: Option<SharedRead>,
 }
 
@@ -45,9 +43,7 @@ pub struct ClientCore {
     /// The operations that were submitted before the map was known.
     map_waiters: Vec<OperationKey>,
     shared_reads: SharedReads,
-    outstanding_bytes: usize,
-    max_outstanding_bytes: usize,
-    bucket_shares: Option<BucketShares>,
+    memory: MemoryCounter,
 }
 
 impl ClientCore {
@@ -59,9 +55,7 @@ impl ClientCore {
             operations: PrefetchingMap::default(),
             map_waiters: Vec::new(),
             shared_reads: SharedReads::default(),
-            outstanding_bytes: 0,
-            max_outstanding_bytes: settings.max_outstanding_bytes,
-            bucket_shares: settings.has_bucket_shares.then(BucketShares::new),
+            memory: MemoryCounter::new(&settings),
         }
     }
 
@@ -81,16 +75,14 @@ impl ClientCore {
         self.router.set_time(now);
         self.router.record_attempt_timeout(options.attempt_timeout);
         let validation = validate_operation(&operation, &options);
-        let size_bytes = estimate_size_bytes(&operation);
-        let (share_index, has_room) = self.charge_operation(&operation, size_bytes);
+        let (charge, has_room) = self.memory.charge_operation(&operation, is_forwarded);
         let shared_read = SharedRead::from_operation(&operation).filter(|_| self.get_map().is_some());
         let mut task = Task::new(operation, &mut self.router);
         if is_forwarded && let Task::Object(task) = &mut task {
             task.keep_record_packed();
         }
         let progress = Progress::new(options, now.monotonic);
-        let key =
-            self.operations.insert(RunningOperation { task, progress, size_bytes, share_index, shared_read });
+        let key = self.operations.insert(RunningOperation { task, progress, charge, shared_read });
         match validation.and_then(|()| self.admit_operation(key, has_room)) {
             Err(error) => self.finish_operation(key, Err(error)),
             Ok(()) if shared_read.is_some_and(|read| !self.shared_reads.start_or_wait(read, key)) => {
@@ -211,18 +203,6 @@ impl ClientCore {
         self.dispatch_results();
     }
 
-    /// Returns the operation's `share_index`, and whether the client and that share have room for it.
-    fn charge_operation(&mut self, operation: &Operation, size_bytes: usize) -> (Option<u8>, bool) {
-        self.outstanding_bytes += size_bytes;
-        match (self.max_outstanding_bytes.checked_sub(self.outstanding_bytes), &mut self.bucket_shares) {
-            (Some(free_bytes), Some(shares)) if free_bytes < self.outstanding_bytes => {
-                let index = BucketShares::compute_index(operation);
-                (Some(index), shares.add_bytes(index, size_bytes, free_bytes))
-            }
-            (free_bytes, _) => (None, free_bytes.is_some()),
-        }
-    }
-
     /// A single operation is always admitted, whatever its size.
     fn admit_operation(&mut self, key: OperationKey, has_room: bool) -> Result<(), Error> {
         let is_full = !has_room && self.operations.len() > 1;
@@ -231,10 +211,21 @@ impl ClientCore {
             return Ok(());
         }
         progress.attempts.record_unsent_attempt(false);
-        let scope = if self.bucket_shares.is_some() { ", or this bucket's share of it" } else { "" };
-        let message =
-            format!("the client reached max_outstanding_bytes={}{scope}", self.max_outstanding_bytes);
-        Err(build_retry_later(message, None))
+        Err(self.memory.build_limit_error())
+    }
+
+    /// A listing whose entries exceed the limits fails, so that the others can finish.
+    fn deliver_result(&mut self, key: OperationKey, tag: u32, result: CallResult) {
+        let kept_bytes = result.reply.as_ref().map_or(0, estimate_kept_bytes);
+        self.deliver_event(key, Event::CallFinished { tag, result });
+        if kept_bytes > 0
+            && let Some(operation) = self.operations.get_mut(key)
+            && let Task::List(_) | Task::ListGarbage(_) | Task::PartitionGarbage(_) = operation.task
+            && let has_room = self.memory.charge_reply(&mut operation.charge, kept_bytes)
+            && let Err(error) = self.admit_operation(key, has_room)
+        {
+            self.finish_operation(key, Err(error));
+        }
     }
 
     fn deliver_event(&mut self, key: OperationKey, event: Event) {
@@ -247,15 +238,11 @@ impl ClientCore {
     }
 
     fn finish_operation(&mut self, key: OperationKey, result: Result<Output, Error>) {
-        let Some(RunningOperation { mut progress, size_bytes, share_index, shared_read, .. }) =
-            self.operations.remove(key)
+        let Some(RunningOperation { mut progress, charge, shared_read, .. }) = self.operations.remove(key)
         else {
             return;
         };
-        self.outstanding_bytes -= size_bytes;
-        if let Some((index, shares)) = share_index.zip(self.bucket_shares.as_mut()) {
-            shares.remove_bytes(index, size_bytes);
-        }
+        self.memory.release_charge(charge);
         progress.end_wait(&mut self.router);
         progress.cancel_calls(&mut self.router);
         let (served_keys, next_key) = shared_read
@@ -299,7 +286,7 @@ impl ClientCore {
                 Owner::Operation { key, tag, .. } => {
                     if let Some(operation) = self.operations.get_mut(key) {
                         operation.progress.attempts.add_counts(result.attempts);
-                        self.deliver_event(key, Event::CallFinished { tag, result });
+                        self.deliver_result(key, tag, result);
                     }
                 }
                 Owner::BucketLookup(key) => self.handle_lookup_result(key, result),

@@ -158,7 +158,9 @@ impl Driver {
         self.cancel_abandoned_operations(now);
         self.apply_effects(now);
         let mut batch = std::mem::take(&mut self.submission_batch);
-        for Submission { operation, options, recipient, .. } in batch.drain(..) {
+        for Submission { operation, mut options, recipient, submitted_at } in batch.drain(..) {
+            // This task runs only after every other task that a burst of requests has woken.
+            options.timeout = options.timeout.saturating_sub(now.monotonic - submitted_at);
             self.start_operation(now, operation, options, recipient);
         }
         self.submission_batch = batch;

@@ -23,6 +23,7 @@ mod identification;
 mod keys;
 mod listing;
 mod operation_label;
+mod operation_memory;
 mod operations;
 mod options;
 mod prefetch;
@@ -40,7 +41,6 @@ mod traffic;
 mod validation;
 mod wakeup_timer;
 
-pub use batch::initialize_batch_budget;
 pub use bootstrap::Bootstrap;
 pub use client::{Client, generate_request_id};
 pub use client_core::ClientCore;

@@ -103,6 +103,8 @@ pub struct CoreSettings {
     pub max_outstanding_bytes: usize,
     /// For the clients of a node or a proxy: one bucket gets at most 7/8 of `max_outstanding_bytes`.
     pub has_bucket_shares: bool,
+    /// Bounds the records in batches of gets, and the operations that a proxy forwards.
+    pub memory: zonemeta_memory::MemoryPool,
     /// Limits retries and repeated probes to about one per ten successful requests.
     pub has_retry_budget: bool,
     /// A node that has several outstanding requests and is silent for this long, plus two round trips, gets a ping.
@@ -119,6 +121,7 @@ impl CoreSettings {
             endpoints,
             max_outstanding_bytes: 64 << 20,
             has_bucket_shares: false,
+            memory: Default::default(),
             has_retry_budget: true,
             ping_after: Duration::from_millis(100),
             suspect_after: Duration::from_millis(250),

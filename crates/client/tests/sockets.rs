@@ -405,6 +405,16 @@ async fn release_memory_of_abandoned_operations() {
 }
 
 #[tokio::test]
+async fn count_timeout_from_submission_while_the_thread_is_busy() {
+    const TIMEOUT: Duration = Duration::from_secs(3);
+    let (client, started_at) = (Client::new(start_nodes(&[Behavior::Serve]).await).unwrap(), Instant::now());
+    let unanswered = client.start_operation(build_get(UNANSWERED_KEY), Options::with_timeout(TIMEOUT));
+    std::thread::sleep(TIMEOUT);
+    assert_eq!(unanswered.await.unwrap_err().code, ErrorCode::RetryLater);
+    assert!(started_at.elapsed() < 2 * TIMEOUT, "the timeout started after the thread's other work");
+}
+
+#[tokio::test]
 async fn limit_all_requests_of_cluster_change_by_one_timeout() {
     let client = Client::new(start_nodes(&[Behavior::Serve]).await).unwrap();
     client.get_placement(None).await.unwrap();

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use zonemeta_memory::{MemoryAccount, Reservation};
 use zonemeta_protocol::limits::{
     IMPORTED_LOCATIONS_VERSION, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH,
     MIN_RESTORED_VERSION_FLOOR, validate_new_bucket_name, validate_range,
@@ -22,6 +23,8 @@ pub const MAX_DELETED_BUCKETS_PER_NAME: usize = 10_000;
 
 /// The memory of a name on the controller's leader: in this catalog, in the node's copy and in the cache of its client.
 const MEMORY_BYTES_PER_NAME: usize = 2 << 10;
+/// The part of that which every node has.
+pub const COPY_BYTES_PER_NAME: usize = 1 << 10;
 
 /// A page ends once it holds this many deleted buckets and fences, which keeps it below 1 MiB.
 const MAX_ITEMS_PER_PAGE: usize = 5_000;
@@ -44,6 +47,7 @@ pub(crate) struct Catalog {
     existing_names: BTreeSet<String>,
     purge_schedule: PurgeSchedule,
     max_name_count: Option<usize>,
+    reservation: Option<Reservation>,
 }
 
 /// Applies to every node, because any can come to lead the controller.
@@ -52,8 +56,10 @@ pub fn compute_max_name_count(memory_bytes: usize) -> usize {
 }
 
 impl ControlMachine {
-    /// Refuses new bucket names once the existing ones take about `memory_bytes`.
-    pub fn limit_catalog_memory(&mut self, memory_bytes: usize) {
+    /// Refuses new bucket names once the existing ones take about `memory_bytes`. The names count toward `account`.
+    pub fn limit_catalog_memory(&mut self, memory_bytes: usize, account: &MemoryAccount) {
+        self.catalog.reservation = Some(account.reserve_bytes(0));
+        self.catalog.update_reservation();
         self.catalog.max_name_count = Some(compute_max_name_count(memory_bytes));
     }
 }
@@ -74,6 +80,13 @@ impl Catalog {
         self.names_by_version.insert(entry.version, entry.name.clone());
         if let Some(previous) = self.entries.insert(entry.name.clone(), entry) {
             self.names_by_version.remove(&previous.version);
+        }
+        self.update_reservation();
+    }
+
+    fn update_reservation(&mut self) {
+        if let Some(reservation) = &mut self.reservation {
+            reservation.set_size(self.entries.len() * (MEMORY_BYTES_PER_NAME - COPY_BYTES_PER_NAME));
         }
     }
 

@@ -25,6 +25,8 @@ mod topology;
 mod version_bases;
 
 pub use cache::CatalogCache;
-pub use catalog::{MAX_DELETED_BUCKETS_PER_NAME, collect_page, compute_max_name_count, is_page_full};
+pub use catalog::{
+    COPY_BYTES_PER_NAME, MAX_DELETED_BUCKETS_PER_NAME, collect_page, compute_max_name_count, is_page_full,
+};
 pub use machine::ControlMachine;
 pub use recovery::{read_catalog_version, recover_machine_state, write_later_entries};

@@ -6,60 +6,53 @@ use std::time::Duration;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::StatusCode;
 use http_body_util::BodyExt;
+use zonemeta_memory::MemoryAccount;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 use zonemeta_protocol::{Error, ErrorCode};
 
+use crate::call_memory::REQUEST_COPY_COUNT;
 use crate::failure::Failure;
 use crate::shared_budget::{CallerUsage, Reservation, SharedBudget};
 
-/// The smallest budget. One body of the maximum size does not exclude another.
-const MIN_BUDGET_BYTES: usize = 2 * MAX_REQUEST_BYTES;
-/// The start of each body needs no reservation, so stalled uploads cannot block ordinary requests.
-/// [`compute_max_request_count`] bounds the total.
+/// The request's permit covers the start of each body, so stalled uploads cannot block ordinary requests.
 const UNRESERVED_BYTES: usize = 16 << 10;
-/// Allows one request per 30 KiB of the usable memory. A put without a reservation takes about 21 KiB.
-const SHARE_BYTES_PER_REQUEST: usize = 2 << 10;
+/// The memory of a request in progress whose body has up to [`MAX_SMALL_BODY_BYTES`].
+const REQUEST_BYTES: usize = 8 << 10;
+const MAX_SMALL_BODY_BYTES: usize = 1 << 10;
 /// A rejected body is read and discarded up to this size, so that a sender that does not read until it has
 /// written everything gets the error response instead of a connection reset.
 const MAX_DISCARDED_BYTES: usize = 16 * MAX_REQUEST_BYTES;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Returns the limit on requests in progress, for the `share_bytes` of [`crate::initialize_budgets`].
-pub fn compute_max_request_count(share_bytes: usize) -> usize {
-    share_bytes / SHARE_BYTES_PER_REQUEST
-}
 
 #[derive(Debug)]
 pub(crate) struct BufferedBody<'a> {
     pub bytes: Vec<u8>,
     /// The body's share of the memory budget.
     pub reservation: Reservation<'a>,
-    /// One of [`compute_max_request_count`].
+    /// Covers the request until its response is sent.
     pub permit: Reservation<'a>,
 }
 
 pub(crate) struct BodyReader {
-    /// In bytes.
     budget: SharedBudget,
     request_permits: SharedBudget,
     timeout: Duration,
 }
 
 impl BodyReader {
-    pub fn new(share_bytes: usize) -> BodyReader {
-        let budget_bytes = share_bytes.max(MIN_BUDGET_BYTES);
-        let max_request_count = compute_max_request_count(share_bytes);
+    pub fn new(bodies: MemoryAccount, requests: MemoryAccount) -> BodyReader {
         BodyReader {
-            budget: SharedBudget::new(budget_bytes, MAX_REQUEST_BYTES, |caller| &caller.body_bytes),
-            request_permits: SharedBudget::new(max_request_count, 0, |caller| &caller.request_count),
+            budget: SharedBudget::new(bodies, MAX_REQUEST_BYTES, |caller| &caller.body_bytes),
+            request_permits: SharedBudget::new(requests, 0, |caller| &caller.request_bytes),
             timeout: READ_TIMEOUT,
         }
     }
 
-    /// Whether at most an eighth of the permits remains. An unsent response keeps its request's permit.
+    /// Whether the permits take as much as one caller may. An unsent response keeps its request's permit.
     pub fn are_permits_short(&self) -> bool {
-        let limit = self.request_permits.limit;
-        self.request_permits.get_total() >= limit - limit / 8
+        let permits = &self.request_permits;
+        permits.get_total() + compute_permit_bytes(UNRESERVED_BYTES)
+            > permits.compute_caller_limit(permits.account.get_limit_bytes())
     }
 
     /// Bytes are reserved as they arrive, so declaring a large `Content-Length` reserves nothing.
@@ -90,12 +83,13 @@ impl BodyReader {
         self.request_permits.create_reservation(caller)
     }
 
-    pub fn acquire_permit(&self, caller: &Arc<CallerUsage>) -> Result<Reservation<'_>, Error> {
+    pub fn acquire_permit(
+        &self,
+        caller: &Arc<CallerUsage>,
+        body_bytes: usize,
+    ) -> Result<Reservation<'_>, Error> {
         let mut permit = self.create_empty_permit(caller);
-        permit.raise_amount(1).map(|()| permit).map_err(|(scope, limit)| {
-            let message = format!("requests in progress of this {scope} reached the limit of {limit}");
-            Error::new(ErrorCode::RetryLater, message)
-        })
+        raise_permit(&mut permit, body_bytes).map(|()| permit)
     }
 
     pub fn create_reservation(&self, caller: &Arc<CallerUsage>) -> Reservation<'_> {
@@ -104,7 +98,7 @@ impl BodyReader {
 
     /// Raises `reservation` to cover a body of `size_bytes`.
     pub fn reserve_bytes(&self, reservation: &mut Reservation, size_bytes: usize) -> Result<(), Error> {
-        reservation.raise_amount(size_bytes.saturating_sub(UNRESERVED_BYTES)).map_err(|(scope, limit)| {
+        reservation.raise_size(size_bytes.saturating_sub(UNRESERVED_BYTES)).map_err(|(scope, limit)| {
             let message =
                 format!("request bodies in progress of this {scope} reached the limit of {limit} bytes");
             Error::new(ErrorCode::RetryLater, message)
@@ -122,16 +116,30 @@ impl BodyReader {
         body: &mut Body,
     ) -> Result<BufferedBody<'_>, Failure> {
         validate_size(body.size_hint().lower())?;
-        let permit = self.acquire_permit(caller)?;
+        let mut permit = self.acquire_permit(caller, 0)?;
         let (mut buffer, mut reservation) = (Vec::new(), self.create_reservation(caller));
         while let Some(chunk) = read_chunk(body).await? {
             let size_bytes = buffer.len() + chunk.len();
             validate_size(size_bytes as u64)?;
+            raise_permit(&mut permit, size_bytes)?;
             self.reserve_bytes(&mut reservation, size_bytes)?;
             buffer.extend_from_slice(&chunk);
         }
         Ok(BufferedBody { bytes: buffer, reservation, permit })
     }
+}
+
+/// The copies of a larger request than [`UNRESERVED_BYTES`] have other reservations.
+fn compute_permit_bytes(body_bytes: usize) -> usize {
+    let copied_bytes = if body_bytes > MAX_SMALL_BODY_BYTES { REQUEST_COPY_COUNT * body_bytes } else { 0 };
+    REQUEST_BYTES + copied_bytes.min(UNRESERVED_BYTES)
+}
+
+fn raise_permit(permit: &mut Reservation, body_bytes: usize) -> Result<(), Error> {
+    permit.raise_size(compute_permit_bytes(body_bytes)).map_err(|(scope, limit)| {
+        let message = format!("requests in progress of this {scope} reached the limit of {limit} bytes");
+        Error::new(ErrorCode::RetryLater, message)
+    })
 }
 
 pub(crate) fn validate_size(size_bytes: u64) -> Result<(), Failure> {
@@ -161,12 +169,31 @@ async fn discard_body(body: &mut Body) {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use http_body_util::Channel;
+    use zonemeta_memory::{MemoryClass, MemoryPool};
 
     use super::*;
 
     const MAX_RESERVED_BYTES: usize = 16 * MAX_REQUEST_BYTES;
+
+    pub const MIN_BUDGET_BYTES: usize = 2 * MAX_REQUEST_BYTES;
+
+    pub fn build_body_reader(share_bytes: usize) -> BodyReader {
+        BodyReader::new(MemoryAccount::with_limit(share_bytes), MemoryAccount::with_limit(4 * share_bytes))
+    }
+
+    #[tokio::test]
+    async fn read_one_largest_body_and_small_ones_in_an_exhausted_pool() {
+        let pool = MemoryPool::new(0, 64 << 20);
+        let [bodies, requests] =
+            [MemoryClass::HttpBodies, MemoryClass::HttpRequests].map(|class| pool.get_account(class).clone());
+        let (reader, caller) = (BodyReader::new(bodies, requests), Arc::default());
+        let _largest = reader.read_body(&caller, build_body(MAX_REQUEST_BYTES)).await.unwrap();
+        let failure = reader.read_body(&Arc::default(), build_body(1 << 20)).await.unwrap_err();
+        assert_eq!(failure.error.code, ErrorCode::RetryLater);
+        reader.read_body(&caller, build_body(UNRESERVED_BYTES)).await.unwrap();
+    }
 
     fn build_body(size_bytes: usize) -> Body {
         Body::from(vec![b' '; size_bytes])
@@ -174,7 +201,7 @@ mod tests {
 
     #[tokio::test]
     async fn reject_only_large_bodies_while_budget_is_exhausted() {
-        let reader = BodyReader::new(MAX_RESERVED_BYTES);
+        let reader = build_body_reader(MAX_RESERVED_BYTES);
         let mut bodies = Vec::new();
         for _ in 0..MAX_RESERVED_BYTES / MAX_REQUEST_BYTES {
             bodies.push(reader.read_body(&Arc::default(), build_body(MAX_REQUEST_BYTES)).await.unwrap());
@@ -195,7 +222,7 @@ mod tests {
         for (budget_bytes, size_bytes) in
             [(MIN_BUDGET_BYTES, 1 << 20), (MAX_RESERVED_BYTES, 1 << 20), (MAX_RESERVED_BYTES, 1)]
         {
-            let (reader, caller, mut bodies) = (BodyReader::new(budget_bytes), Arc::default(), Vec::new());
+            let (reader, caller, mut bodies) = (build_body_reader(budget_bytes), Arc::default(), Vec::new());
             while let Ok(body) = reader.read_body(&caller, build_body(size_bytes)).await {
                 bodies.push(body);
             }
@@ -207,7 +234,7 @@ mod tests {
     #[tokio::test]
     async fn limit_small_requests_by_the_memory_share() {
         for (share_bytes, expected_count) in [(4 << 20, 2048), (MAX_RESERVED_BYTES, 32_768)] {
-            let (reader, mut bodies) = (BodyReader::new(share_bytes), Vec::new());
+            let (reader, mut bodies) = (build_body_reader(share_bytes), Vec::new());
             while let Ok(body) = reader.read_body(&Arc::default(), build_body(1)).await {
                 bodies.push(body);
             }
@@ -221,7 +248,7 @@ mod tests {
         sender.send_data(vec![b' '; MAX_REQUEST_BYTES].into()).await.unwrap();
         sender.send_data(" ".into()).await.unwrap();
         drop(sender);
-        let failure = BodyReader::new(MAX_RESERVED_BYTES)
+        let failure = build_body_reader(MAX_RESERVED_BYTES)
             .read_body(&Arc::default(), Body::new(body))
             .await
             .unwrap_err();
@@ -230,7 +257,8 @@ mod tests {
 
     #[tokio::test]
     async fn release_reservation_of_stalled_body_after_timeout() {
-        let reader = BodyReader { timeout: Duration::from_millis(10), ..BodyReader::new(MAX_RESERVED_BYTES) };
+        let reader =
+            BodyReader { timeout: Duration::from_millis(10), ..build_body_reader(MAX_RESERVED_BYTES) };
         let (mut sender, body) = Channel::<Bytes>::new(1);
         sender.send_data(vec![b' '; 1 << 20].into()).await.unwrap();
         let failure = reader.read_body(&Arc::default(), Body::new(body)).await.unwrap_err();

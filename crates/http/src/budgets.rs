@@ -1,6 +1,8 @@
-//! The memory budgets that all requests and responses of the process share.
+//! The memory budgets that all requests and responses of the process share, each with its classes of the pool.
 
 use std::sync::OnceLock;
+
+use zonemeta_memory::{MemoryClass, MemoryPool};
 
 use crate::body::BodyReader;
 use crate::call_memory::CallMemory;
@@ -14,13 +16,19 @@ pub(crate) struct Budgets {
     pub response_budget: ResponseBudget,
 }
 
-/// Limits bodies to `share_bytes`, unsent responses to twice that, and calls to three times that. The host must call
-/// it before the first request. Only the first call in a process has an effect.
-pub fn initialize_budgets(share_bytes: usize) {
+/// The host must call it before the first request. Only the first call in a process has an effect.
+pub fn initialize_budgets(memory: &MemoryPool) {
+    let get_account = |class| memory.get_account(class).clone();
     BUDGETS.get_or_init(|| Budgets {
-        body_reader: BodyReader::new(share_bytes),
-        call_memory: CallMemory::new(share_bytes),
-        response_budget: ResponseBudget::new(2 * share_bytes),
+        body_reader: BodyReader::new(
+            get_account(MemoryClass::HttpBodies),
+            get_account(MemoryClass::HttpRequests),
+        ),
+        call_memory: CallMemory::new(
+            get_account(MemoryClass::RunningCalls),
+            get_account(MemoryClass::ParsedCalls),
+        ),
+        response_budget: ResponseBudget::new(get_account(MemoryClass::HttpResponses)),
     });
 }
 

@@ -4,12 +4,12 @@
 //! part of the budget, and its other calls wait behind it, not in front of other buckets.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
+use zonemeta_memory::{MemoryAccount, Reservation};
 use zonemeta_protocol::limits::validate_bucket_name;
 use zonemeta_protocol::{Error, ErrorCode, Operation, OperationMemory, Target};
 
@@ -28,7 +28,9 @@ const MAX_UNPARSED_RETRY_COUNT: u8 = 64;
 /// Smaller calls need no reservation. The limit on requests in progress bounds their total.
 const MIN_RESERVED_BYTES: usize = 16 << 10;
 /// The operation, its request to a shard, and the encoded frame.
-const REQUEST_COPY_COUNT: usize = 3;
+pub(crate) const REQUEST_COPY_COUNT: usize = 3;
+/// The other classes of the pool wake no call when they free memory.
+const POOL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// No bucket has this name, so no other call waits behind `list_buckets`.
 const CATALOG_BUDGET_NAME: &str = "/";
 
@@ -36,9 +38,12 @@ pub(crate) struct CallMemory {
     max_bucket_bytes: usize,
     /// The parsed requests that wait for a reservation.
     max_waiting_bytes: usize,
-    /// The parsed requests that wait or run. Unlike the permits, it counts a request above a budget in full.
-    request_bytes: AtomicUsize,
-    total: Arc<Semaphore>,
+    /// The parsed requests that wait or run. Unlike `running`, it counts a request above a bucket's share in full.
+    parsed: MemoryAccount,
+    running: MemoryAccount,
+    /// Each call that waits for `running` holds a clone, and the oldest holds the lock.
+    queue: Arc<tokio::sync::Mutex<()>>,
+    call_finished: Notify,
     waiting: Semaphore,
     /// Lets one `get_status` run outside the budgets, which the calls to unavailable shards keep full.
     status_permit: Arc<Semaphore>,
@@ -83,25 +88,32 @@ fn contains_string(body: &[u8], text: &str) -> bool {
 /// Hold it while the call runs.
 #[derive(Debug, Default)]
 pub(crate) struct CallReservation<'a> {
-    permits: Vec<OwnedSemaphorePermit>,
-    /// `CallMemory::request_bytes`, and this call's part of it.
-    request: Option<(&'a AtomicUsize, usize)>,
+    /// The bucket's share, or the permit of `get_status`.
+    _permit: Option<OwnedSemaphorePermit>,
+    _parsed: Option<Reservation<&'a MemoryAccount>>,
+    running: Option<(Reservation<&'a MemoryAccount>, &'a Notify)>,
 }
 
 impl Drop for CallReservation<'_> {
     fn drop(&mut self) {
-        self.request.inspect(|(counter, size_bytes)| _ = counter.fetch_sub(*size_bytes, Ordering::Relaxed));
+        if let Some((reservation, call_finished)) = self.running.take() {
+            drop(reservation);
+            call_finished.notify_one();
+        }
     }
 }
 
 impl CallMemory {
-    pub fn new(max_bucket_bytes: usize) -> CallMemory {
+    pub fn new(running: MemoryAccount, parsed: MemoryAccount) -> CallMemory {
+        let max_bucket_bytes = running.get_max_bytes() / BUCKET_SHARE_COUNT;
         let max_waiting_bytes = max_bucket_bytes / 2;
         CallMemory {
             max_bucket_bytes,
             max_waiting_bytes,
-            request_bytes: AtomicUsize::new(0),
-            total: Arc::new(Semaphore::new(BUCKET_SHARE_COUNT * max_bucket_bytes)),
+            parsed,
+            running,
+            queue: Arc::default(),
+            call_finished: Notify::new(),
             waiting: Semaphore::new(max_waiting_bytes),
             status_permit: Arc::new(Semaphore::new(1)),
             buckets: Mutex::default(),
@@ -120,15 +132,17 @@ impl CallMemory {
     }
 
     fn is_request_limit_reached(&self) -> bool {
-        let max_request_bytes =
-            BUCKET_SHARE_COUNT * self.max_bucket_bytes / REQUEST_COPY_COUNT + self.max_waiting_bytes;
-        self.request_bytes.load(Ordering::Relaxed) >= max_request_bytes
+        self.parsed.get_available_bytes() == 0
+    }
+
+    fn has_queued_call(&self) -> bool {
+        Arc::strong_count(&self.queue) > 1
     }
 
     /// Whether `body` names a bucket that has calls in progress, and whose next one would wait. A semaphore with a waiter
     /// has no available permit.
     fn names_overloaded_bucket(&self, body: &[u8]) -> bool {
-        let total_count = self.total.available_permits();
+        let total_count = if self.has_queued_call() { 0 } else { self.running.get_available_bytes() };
         self.buckets.lock().unwrap().iter().any(|(bucket, budget)| {
             budget.upgrade().is_some_and(|budget| budget.available_permits().min(total_count) == 0)
                 && validate_bucket_name(bucket).is_ok()
@@ -158,7 +172,7 @@ impl CallMemory {
         if matches!(call.iter_operations().next(), Some(Operation::GetStatus))
             && let Ok(permit) = self.status_permit.clone().try_acquire_owned()
         {
-            return Ok(CallReservation { permits: vec![permit], request: None });
+            return Ok(CallReservation { _permit: Some(permit), _parsed: None, running: None });
         }
         // Boxed, so that the futures of small calls stay small.
         Box::pin(self.acquire_permits(bucket, request_bytes, size_bytes, timeout)).await
@@ -171,33 +185,39 @@ impl CallMemory {
         size_bytes: usize,
         timeout: &mut Duration,
     ) -> Result<CallReservation<'_>, Error> {
-        let (start_time, permit_count) = (Instant::now(), size_bytes.min(self.max_bucket_bytes) as u32);
-        self.request_bytes.fetch_add(request_bytes, Ordering::Relaxed);
-        let mut reservation =
-            CallReservation { permits: Vec::new(), request: Some((&self.request_bytes, request_bytes)) };
-        // A request above `max_waiting_bytes` can wait while no other does.
-        let request_bytes = request_bytes.min(self.max_waiting_bytes);
+        let (start_time, size_bytes) = (Instant::now(), size_bytes.min(self.max_bucket_bytes));
+        let [mut parsed, mut running] = [&self.parsed, &self.running].map(Reservation::new);
+        parsed.set_size(request_bytes);
         let bucket_budget = self.get_bucket_budget(bucket);
         // The calls of other buckets may keep `waiting` full.
         let is_only_call = Arc::strong_count(&bucket_budget) == 1;
-        for budget in [bucket_budget, self.total.clone()] {
-            if let Ok(permit) = budget.clone().try_acquire_many_owned(permit_count) {
-                reservation.permits.push(permit);
-                continue;
-            }
-            let waiting = self.waiting.try_acquire_many(request_bytes as u32);
+        let mut permit = bucket_budget.clone().try_acquire_many_owned(size_bytes as u32).ok();
+        if permit.is_none() || self.has_queued_call() || !running.try_set_size(size_bytes) {
+            // A request above `max_waiting_bytes` can wait while no other does.
+            let waiting = self.waiting.try_acquire_many(request_bytes.min(self.max_waiting_bytes) as u32);
             if waiting.is_err() && (!is_only_call || self.is_request_limit_reached()) {
                 return Err(self.build_limit_error());
             }
+            let wait = async {
+                if permit.is_none() {
+                    permit = bucket_budget.acquire_many_owned(size_bytes as u32).await.ok();
+                }
+                let _turn = self.queue.clone().lock_owned().await;
+                while !running.try_set_size(size_bytes) {
+                    _ = tokio::time::timeout(POOL_POLL_INTERVAL, self.call_finished.notified()).await;
+                }
+            };
             // A call that starts later would likely time out after its work is done.
-            let permit =
-                tokio::time::timeout_at(start_time + *timeout / 2, budget.acquire_many_owned(permit_count));
-            reservation.permits.push(
-                permit.await.map_err(|_| self.build_limit_error())?.expect("the semaphore is never closed"),
-            );
+            tokio::time::timeout_at(start_time + *timeout / 2, wait)
+                .await
+                .map_err(|_| self.build_limit_error())?;
         }
         *timeout = timeout.saturating_sub(start_time.elapsed());
-        Ok(reservation)
+        Ok(CallReservation {
+            _permit: permit,
+            _parsed: Some(parsed),
+            running: Some((running, &self.call_finished)),
+        })
     }
 
     fn get_bucket_budget(&self, bucket: &str) -> Arc<Semaphore> {
@@ -213,7 +233,7 @@ impl CallMemory {
     }
 
     fn build_limit_error(&self) -> Error {
-        let (bucket_bytes, total_bytes) = (self.max_bucket_bytes, BUCKET_SHARE_COUNT * self.max_bucket_bytes);
+        let (bucket_bytes, total_bytes) = (self.max_bucket_bytes, self.running.get_limit_bytes());
         let message =
             format!("calls in progress reached {bucket_bytes} bytes per bucket or {total_bytes} in total");
         Error::new(ErrorCode::RetryLater, message)
@@ -231,13 +251,39 @@ fn get_budget_name(operation: &Operation) -> &str {
 mod tests {
     use std::task::{Context, Poll, Waker};
 
+    use zonemeta_memory::{MemoryClass, MemoryPool};
     use zonemeta_protocol::ListGarbage;
 
     use super::*;
 
+    fn build_memory(max_bucket_bytes: usize) -> CallMemory {
+        let [running, parsed] =
+            [3 * max_bucket_bytes, max_bucket_bytes * 3 / 2].map(MemoryAccount::with_limit);
+        CallMemory::new(running, parsed)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn run_one_call_in_an_exhausted_pool_and_the_next_once_another_class_frees_memory() {
+        let pool = MemoryPool::new(271 << 20, 448 << 20);
+        let [running, parsed] = [MemoryClass::RunningCalls, MemoryClass::ParsedCalls]
+            .map(|class| pool.get_account(class).clone());
+        let (memory, catalog) = (
+            CallMemory::new(running, parsed),
+            pool.get_account(MemoryClass::Catalog).reserve_bytes(271 << 20),
+        );
+        let reserve_page = async || {
+            let call =
+                Operation::ListGarbage(ListGarbage { bucket: "bucket".into(), ..Default::default() }).into();
+            memory.reserve_memory(&call, &mut Duration::from_secs(2)).await
+        };
+        let _first = reserve_page().await.unwrap();
+        assert_eq!(reserve_page().await.unwrap_err().code, ErrorCode::RetryLater);
+        tokio::join!(biased; reserve_page(), async { drop(catalog) }).0.unwrap();
+    }
+
     #[tokio::test]
     async fn run_one_listing_of_buckets_at_a_time() {
-        let memory = CallMemory::new(64 << 20);
+        let memory = build_memory(64 << 20);
         let reserve_memory = async |operation: Operation| {
             memory.reserve_memory(&operation.into(), &mut Duration::from_millis(2)).await
         };
@@ -250,8 +296,8 @@ mod tests {
 
     #[tokio::test]
     async fn run_one_status_while_other_calls_hold_all_memory() {
-        let memory = CallMemory::new(4 << 20);
-        let _all_permits = memory.total.try_acquire_many(memory.total.available_permits() as u32).unwrap();
+        let memory = build_memory(4 << 20);
+        let _all_permits = memory.running.reserve_bytes(memory.running.get_available_bytes());
         let reserve_status =
             async || memory.reserve_memory(&Operation::GetStatus.into(), &mut Duration::from_millis(2)).await;
         let first = reserve_status().await.unwrap();
@@ -277,7 +323,7 @@ mod tests {
     #[test]
     fn refuse_retried_batches_unparsed_while_calls_wait() {
         for body in build_bodies("flooded") {
-            let (memory, retries) = (CallMemory::new(64 << 20), build_retry_filter("flooded"));
+            let (memory, retries) = (build_memory(64 << 20), build_retry_filter("flooded"));
             assert!(memory.check_body_size(&body, &retries).is_ok());
 
             let _waiting = memory.waiting.try_acquire_many(memory.max_waiting_bytes as u32).unwrap();
@@ -292,7 +338,7 @@ mod tests {
 
     #[test]
     fn parse_bodies_of_other_buckets_on_a_connection_with_retries() {
-        let (memory, retries) = (CallMemory::new(64 << 20), build_retry_filter("flooded"));
+        let (memory, retries) = (build_memory(64 << 20), build_retry_filter("flooded"));
         let _waiting = memory.waiting.try_acquire_many(memory.max_waiting_bytes as u32).unwrap();
         for body in ["other", "flooded-2", "not-flooded"].into_iter().flat_map(build_bodies) {
             assert!(memory.check_body_size(&body, &retries).is_ok());
@@ -302,7 +348,7 @@ mod tests {
     #[tokio::test]
     async fn admit_large_body_of_idle_bucket_while_other_buckets_fill_the_queue() {
         for flooded_count in [1, 3, 5] {
-            let memory = CallMemory::new(8 << 20);
+            let memory = build_memory(8 << 20);
             let reserve_memory = async |bucket: String| {
                 let garbage_ids = vec!["0".repeat(100); 1000];
                 let call = Operation::AcknowledgeGarbage { bucket, garbage_ids }.into();
@@ -335,7 +381,7 @@ mod tests {
     async fn admit_other_buckets_while_one_has_exhausted_its_share() {
         const MAX_BUCKET_BYTES: usize = 64 << 20;
         const CONTENT_PAGE_BYTES: usize = 10 << 20;
-        let memory = CallMemory::new(MAX_BUCKET_BYTES);
+        let memory = build_memory(MAX_BUCKET_BYTES);
         let reserve_page = async |bucket: &str| {
             let call =
                 Operation::ListGarbage(ListGarbage { bucket: bucket.into(), ..Default::default() }).into();

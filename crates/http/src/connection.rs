@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -15,7 +16,8 @@ use hyper::body::{Frame, SizeHint};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use zonemeta_client::Client;
-use zonemeta_protocol::{Error, ErrorCode};
+use zonemeta_memory::MemoryAccount;
+use zonemeta_protocol::{Error, ErrorCode, MonotonicTime};
 use zonemeta_transport::read_monotonic_clock;
 
 use crate::Caller;
@@ -37,6 +39,8 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_PROGRESS_BYTES: u64 = 256 << 10;
 /// After a queueing delay of zero, the next requests skip its system call for this long.
 const QUEUE_DELAY_INTERVAL: Duration = Duration::from_millis(5);
+/// A first request that follows the handshake within this time has waited for it.
+const MAX_HANDSHAKE_GAP: Duration = Duration::from_secs(1);
 
 /// The host inserts an `Arc` of it into each request, as an extension.
 pub struct Connection {
@@ -46,6 +50,9 @@ pub struct Connection {
     read_queue_delay: Box<dyn Fn() -> Duration + Send + Sync>,
     /// When `read_queue_delay` is next due, in nanoseconds of the monotonic clock.
     queue_delay_due_ns: AtomicU64,
+    /// From the arrival of the connection's first bytes to the end of its handshake.
+    handshake: Range<MonotonicTime>,
+    has_request: AtomicBool,
     pub(crate) is_admitted: fn() -> bool,
     pub(crate) retry_filter: RetryFilter,
     unsent: Mutex<UnsentResponses>,
@@ -70,12 +77,14 @@ pub(crate) struct EncodedBody {
 }
 
 impl Connection {
+    /// `opened_at` is when the connection's first bytes arrived.
     /// `read_queue_delay` returns at most the time since the connection last received data. `is_admitted` is called
     /// once for each request, and returns whether the thread has the processor time for it.
     pub fn new(
         client: Client,
         remote_address: IpAddr,
         caller: Caller,
+        opened_at: MonotonicTime,
         read_queue_delay: impl Fn() -> Duration + Send + Sync + 'static,
         is_admitted: fn() -> bool,
     ) -> Connection {
@@ -85,6 +94,8 @@ impl Connection {
             caller,
             read_queue_delay: Box::new(read_queue_delay),
             queue_delay_due_ns: AtomicU64::new(0),
+            handshake: opened_at..read_monotonic_clock(),
+            has_request: AtomicBool::new(false),
             is_admitted,
             retry_filter: RetryFilter::default(),
             unsent: Mutex::default(),
@@ -103,22 +114,23 @@ impl Connection {
         })
     }
 
-    /// Returns what remains of the `timeout` of a request that has arrived completely. A node that was paused or
-    /// short of CPU thus answers its backlog at once, and does not execute it for callers that have left.
-    pub(crate) fn compute_remaining_time(&self, timeout: Duration) -> Result<Duration, Error> {
+    /// Returns the time from which the timeout of a new request counts. Call it before reading the body: that lets
+    /// the rest of a large one arrive, and so hides how long the request has waited.
+    pub(crate) fn find_arrival_time(&self) -> MonotonicTime {
         let now = read_monotonic_clock();
-        if now.0 < self.queue_delay_due_ns.load(Ordering::Relaxed) {
-            return Ok(timeout);
+        let mut delay = Duration::ZERO;
+        if now.0 >= self.queue_delay_due_ns.load(Ordering::Relaxed) {
+            delay = (self.read_queue_delay)();
+            if delay.is_zero() {
+                self.queue_delay_due_ns.store((now + QUEUE_DELAY_INTERVAL).0, Ordering::Relaxed);
+            }
         }
-        let delay = (self.read_queue_delay)();
-        if delay.is_zero() {
-            self.queue_delay_due_ns.store((now + QUEUE_DELAY_INTERVAL).0, Ordering::Relaxed);
+        let arrived_at = MonotonicTime(now.0.saturating_sub(delay.as_nanos() as u64));
+        let gap = arrived_at - self.handshake.end;
+        if gap < MAX_HANDSHAKE_GAP && !self.has_request.swap(true, Ordering::Relaxed) {
+            return arrived_at.min(self.handshake.start + gap);
         }
-        timeout.checked_sub(delay).filter(|remaining| !remaining.is_zero()).ok_or_else(|| {
-            let message =
-                format!("the request waited {delay:?} at this node; timeout_ms is {}", timeout.as_millis());
-            Error::new(ErrorCode::RetryLater, message)
-        })
+        arrived_at
     }
 
     /// Returns once a response has been unsent for too long, or sooner if the client reads nothing while
@@ -158,6 +170,19 @@ impl Connection {
     }
 }
 
+/// A node that was paused or short of CPU answers its backlog at once, and does not execute it for callers that have left.
+pub(crate) fn compute_remaining_time(
+    arrived_at: MonotonicTime,
+    timeout: Duration,
+) -> Result<Duration, Error> {
+    let delay = Duration::from_millis((read_monotonic_clock() - arrived_at).as_millis() as u64);
+    timeout.checked_sub(delay).filter(|remaining| !remaining.is_zero()).ok_or_else(|| {
+        let message =
+            format!("the request waited {delay:?} at this node; timeout_ms is {}", timeout.as_millis());
+        Error::new(ErrorCode::RetryLater, message)
+    })
+}
+
 impl UnsentResponses {
     fn record_progress(&mut self) {
         self.progressed_at = (!self.deadlines.is_empty()).then(Instant::now);
@@ -171,30 +196,26 @@ pub(crate) struct ResponseBudget {
 }
 
 impl ResponseBudget {
-    pub fn new(limit_bytes: usize) -> ResponseBudget {
-        ResponseBudget { unsent_bytes: SharedBudget::new(limit_bytes, 0, |caller| &caller.unsent_bytes) }
+    pub fn new(account: MemoryAccount) -> ResponseBudget {
+        ResponseBudget { unsent_bytes: SharedBudget::new(account, 0, |caller| &caller.unsent_bytes) }
     }
 
-    fn add_bytes(&self, connection: &Connection, size_bytes: usize) {
-        if size_bytes > MAX_UNCOUNTED_BYTES {
-            self.unsent_bytes.add_usage(&connection.usage, size_bytes);
-        }
-    }
-
-    fn remove_bytes(&self, connection: &Connection, size_bytes: usize) {
-        if size_bytes > MAX_UNCOUNTED_BYTES {
-            self.unsent_bytes.remove_usage(&connection.usage, size_bytes);
-        }
+    fn reserve_bytes(&self, connection: &Connection, size_bytes: usize) -> Option<Reservation<'_>> {
+        (size_bytes > MAX_UNCOUNTED_BYTES).then(|| {
+            let mut reservation = self.unsent_bytes.create_reservation(&connection.usage);
+            reservation.set_size(size_bytes);
+            reservation
+        })
     }
 
     /// Whether less than the share of one connection remains.
     pub fn is_short(&self) -> bool {
-        let limit_bytes = self.unsent_bytes.limit;
+        let limit_bytes = self.unsent_bytes.account.get_limit_bytes();
         self.unsent_bytes.get_total() > limit_bytes - limit_bytes / CONNECTION_BUDGET_DIVISOR
     }
 
     pub fn check_capacity(&self, connection: &Connection) -> Result<(), Error> {
-        let connection_limit_bytes = self.unsent_bytes.limit / CONNECTION_BUDGET_DIVISOR;
+        let connection_limit_bytes = self.unsent_bytes.account.get_limit_bytes() / CONNECTION_BUDGET_DIVISOR;
         let (scope, limit) = if connection.unsent.lock().unwrap().size_bytes >= connection_limit_bytes {
             ("connection", connection_limit_bytes)
         } else if let Err(reached_limit) = self.unsent_bytes.check_capacity(&connection.usage, 1) {
@@ -280,7 +301,7 @@ struct UnsentBody {
     data: Vec<u8>,
     number: u64,
     connection: Arc<Connection>,
-    budget: &'static ResponseBudget,
+    _reservation: Option<Reservation<'static>>,
     _permit: Reservation<'static>,
 }
 
@@ -291,7 +312,7 @@ impl UnsentBody {
         budget: &'static ResponseBudget,
         permit: Reservation<'static>,
     ) -> UnsentBody {
-        budget.add_bytes(&connection, data.len());
+        let reservation = budget.reserve_bytes(&connection, data.len());
         let mut unsent = connection.unsent.lock().unwrap();
         let number = unsent.next_number;
         unsent.next_number += 1;
@@ -300,7 +321,7 @@ impl UnsentBody {
         unsent.deadlines.insert(number, now + SEND_TIMEOUT);
         unsent.progressed_at.get_or_insert(now);
         drop(unsent);
-        UnsentBody { data, number, connection, budget, _permit: permit }
+        UnsentBody { data, number, connection, _reservation: reservation, _permit: permit }
     }
 }
 
@@ -312,7 +333,6 @@ impl AsRef<[u8]> for UnsentBody {
 
 impl Drop for UnsentBody {
     fn drop(&mut self) {
-        self.budget.remove_bytes(&self.connection, self.data.len());
         let mut unsent = self.connection.unsent.lock().unwrap();
         unsent.size_bytes -= self.data.len();
         unsent.deadlines.remove(&self.number);
@@ -343,7 +363,15 @@ mod tests {
         // No test executes an operation, so the client never dials.
         let client =
             Client::new(zonemeta_client::ClientConfig::new(vec!["unused.invalid:1".into()])).unwrap();
-        Arc::new(Connection::new(client, address, Caller::LOCAL, || Duration::from_millis(300), || true))
+        let opened_at = read_monotonic_clock();
+        Arc::new(Connection::new(
+            client,
+            address,
+            Caller::LOCAL,
+            opened_at,
+            || Duration::from_millis(300),
+            || true,
+        ))
     }
 
     fn admit_bytes(
@@ -352,8 +380,9 @@ mod tests {
         size_bytes: usize,
         is_read: bool,
     ) -> Result<Body, Error> {
-        static PERMITS: LazyLock<SharedBudget> =
-            LazyLock::new(|| SharedBudget::new(0, 0, |caller| &caller.request_count));
+        static PERMITS: LazyLock<SharedBudget> = LazyLock::new(|| {
+            SharedBudget::new(MemoryAccount::with_limit(0), 0, |caller| &caller.request_bytes)
+        });
         let body = EncodedBody { data: vec![0; size_bytes], is_read };
         budget.admit_response(connection.clone(), PERMITS.create_reservation(&connection.usage), body, None)
     }
@@ -361,18 +390,25 @@ mod tests {
     #[tokio::test]
     async fn subtract_queue_delay_from_timeout() {
         let compute_remaining_ms = |timeout_ms| {
-            let result = build_connection().compute_remaining_time(Duration::from_millis(timeout_ms));
+            let result = compute_remaining_time(
+                build_connection().find_arrival_time(),
+                Duration::from_millis(timeout_ms),
+            );
             result.map(|remaining| remaining.as_millis()).map_err(|error| error.code)
         };
-        assert_eq!(compute_remaining_ms(1000), Ok(700));
+        let started_at = Instant::now();
+        let remaining_ms = compute_remaining_ms(1000).unwrap();
+        assert!((700 - started_at.elapsed().as_millis()..=700).contains(&remaining_ms), "{remaining_ms}");
         assert_eq!(compute_remaining_ms(300), Err(ErrorCode::RetryLater));
         assert_eq!(compute_remaining_ms(1), Err(ErrorCode::RetryLater));
     }
 
     #[tokio::test]
     async fn refuse_only_large_reads_at_the_limits() {
-        let (budget, mut responses) =
-            (&*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES))), Vec::new());
+        let (budget, mut responses) = (
+            &*Box::leak(Box::new(ResponseBudget::new(MemoryAccount::with_limit(MAX_NODE_UNSENT_BYTES)))),
+            Vec::new(),
+        );
         let large_bytes = MAX_SMALL_RESPONSE_BYTES + 1;
         for _ in 0..MAX_NODE_UNSENT_BYTES / MAX_CONNECTION_UNSENT_BYTES {
             let connection = build_connection();
@@ -392,7 +428,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn admit_large_reads_after_closing_the_connections_that_stall() {
-        let budget = &*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES)));
+        let budget =
+            &*Box::leak(Box::new(ResponseBudget::new(MemoryAccount::with_limit(MAX_NODE_UNSENT_BYTES))));
         for connection in [(); 4].map(|()| build_connection()) {
             let response = admit_bytes(budget, &connection, MAX_CONNECTION_UNSENT_BYTES, true).unwrap();
             tokio::spawn(async move {
@@ -410,7 +447,8 @@ mod tests {
     /// Returns how many of [`READ_COUNT`] large reads are admitted while `stalling_address` opens stalled connections.
     async fn count_admitted_reads(stalling_address: IpAddr, reader_address: IpAddr) -> usize {
         const INTERVAL: Duration = Duration::from_millis(70);
-        let budget = &*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES)));
+        let budget =
+            &*Box::leak(Box::new(ResponseBudget::new(MemoryAccount::with_limit(MAX_NODE_UNSENT_BYTES))));
         let mut admitted_count = 0;
         for _ in 0..READ_COUNT {
             for connection in [(); 2].map(|()| build_connection_from(stalling_address)) {
@@ -449,7 +487,8 @@ mod tests {
 
     #[tokio::test]
     async fn admit_large_reads_while_another_client_exceeds_the_budget_with_writes() {
-        let budget = &*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES)));
+        let budget =
+            &*Box::leak(Box::new(ResponseBudget::new(MemoryAccount::with_limit(MAX_NODE_UNSENT_BYTES))));
         let connection = build_connection();
         let responses =
             [(); 5].map(|()| admit_bytes(budget, &connection, MAX_CONNECTION_UNSENT_BYTES, false));
@@ -461,8 +500,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn keep_a_slow_connection_that_reads_while_the_budgets_are_short() {
-        let (budget, connection) =
-            (&*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES))), build_connection());
+        let (budget, connection) = (
+            &*Box::leak(Box::new(ResponseBudget::new(MemoryAccount::with_limit(MAX_NODE_UNSENT_BYTES)))),
+            build_connection(),
+        );
         let _response = admit_bytes(budget, &connection, MAX_CONNECTION_UNSENT_BYTES, true).unwrap();
         let (start_time, reading_time) = (Instant::now(), 5 * STALL_TIMEOUT);
         let read_delivered_bytes = || {
@@ -477,8 +518,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn time_out_only_while_a_response_is_unsent() {
-        let (budget, connection) =
-            (&*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES))), build_connection());
+        let (budget, connection) = (
+            &*Box::leak(Box::new(ResponseBudget::new(MemoryAccount::with_limit(MAX_NODE_UNSENT_BYTES)))),
+            build_connection(),
+        );
         _ = admit_bytes(budget, &connection, 1, true).unwrap();
         tokio::time::timeout(3 * SEND_TIMEOUT, connection.wait_for_send_timeout(|| false, || 0))
             .await

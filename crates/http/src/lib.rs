@@ -29,17 +29,16 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use axum::{Router, middleware};
 use zonemeta_client::OperationLabel;
-use zonemeta_protocol::{Error, ErrorCode};
+use zonemeta_protocol::{Error, ErrorCode, MonotonicTime};
 use zonemeta_transport::read_monotonic_clock;
 
 pub use crate::authorization::{Caller, CredentialDirectory, Execution, write_audit_line};
 use crate::body::BufferedBody;
-pub use crate::body::compute_max_request_count;
 use crate::budgets::get_budgets;
 pub use crate::budgets::{are_budgets_short, initialize_budgets};
 pub use crate::call::{Call, execute_call};
 pub use crate::connection::Connection;
-use crate::connection::EncodedBody;
+use crate::connection::{EncodedBody, compute_remaining_time};
 pub use crate::failure::is_retry_later;
 use crate::failure::{Failure, truncate_text};
 pub use crate::grpc::{MetadataService, ResponseFuture, StreamHost, proto};
@@ -100,6 +99,7 @@ async fn handle_operation(request: Request) -> Result<Response, Failure> {
     // can discard the response.
     let connection = Connection::from_extensions(&parts.extensions);
     let caller = connection.as_ref().map(|connection| connection.usage.clone()).unwrap_or_default();
+    let arrived_at = connection.as_ref().map(|connection| connection.find_arrival_time()).unwrap_or_default();
     let BufferedBody { bytes, reservation: _reservation, permit } =
         get_budgets().body_reader.read_body(&caller, body).await?;
     let connection = connection?;
@@ -109,7 +109,9 @@ async fn handle_operation(request: Request) -> Result<Response, Failure> {
     validate_method(&parts.method)?;
     let name = parts.uri.path().strip_prefix(PATH_PREFIX).unwrap_or_default();
     let parse_call = |bytes: &[u8]| request::parse_request(name, bytes);
-    let body = serve_call(&connection, bytes, parse_call, |body| Ok(response::encode_json(&body))).await?;
+    let body =
+        serve_call(&connection, arrived_at, bytes, parse_call, |body| Ok(response::encode_json(&body)))
+            .await?;
     let body = get_budgets().response_budget.admit_response(connection, permit, body, None)?;
     Ok(response::build_json_response(StatusCode::OK, body))
 }
@@ -117,6 +119,7 @@ async fn handle_operation(request: Request) -> Result<Response, Failure> {
 /// The caller holds the reservation of `request_body`, which also covers the parsed call.
 async fn serve_call(
     connection: &Connection,
+    arrived_at: MonotonicTime,
     request_body: impl Deref<Target = [u8]>,
     parse_call: impl FnOnce(&[u8]) -> Result<(Call, Duration), Error>,
     encode_body: fn(SuccessBody) -> Result<Vec<u8>, Error>,
@@ -125,7 +128,7 @@ async fn serve_call(
     get_budgets().call_memory.check_body_size(&request_body, &connection.retry_filter)?;
     let (mut call, full_timeout) = parse_call(&request_body)?;
     drop(request_body);
-    let mut timeout = connection.compute_remaining_time(full_timeout)?;
+    let mut timeout = compute_remaining_time(arrived_at, full_timeout)?;
     if let Some(read) = call.find_waiting_read() {
         call = Box::pin(operations::wait_for_change(connection, read.clone(), &mut timeout)).await?;
     }

@@ -1,16 +1,17 @@
-//! A budget of the process, of which one caller cannot take all, however many connections it opens.
+//! A class of the memory pool, of which one caller cannot take all, however many connections it opens.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, Weak};
 
+use zonemeta_memory::MemoryAccount;
 use zonemeta_transport::Role;
 
 /// What the connections of one address and role hold. A certificate states only a role.
 #[derive(Debug, Default)]
 pub(crate) struct CallerUsage {
-    pub request_count: AtomicUsize,
+    pub request_bytes: AtomicUsize,
     pub body_bytes: AtomicUsize,
     pub unsent_bytes: AtomicUsize,
 }
@@ -31,90 +32,108 @@ pub(crate) fn get_caller_usage(address: IpAddr, role: Role) -> Arc<CallerUsage> 
 
 #[derive(Debug)]
 pub(crate) struct SharedBudget {
-    pub limit: usize,
-    caller_limit: usize,
-    /// The sum of each caller's usage up to `caller_limit`, so that its excess denies nothing to the others. It is
-    /// negative for a moment if a release overtakes another thread's addition.
-    total: AtomicIsize,
+    pub account: MemoryAccount,
+    min_remainder_bytes: usize,
+    /// What callers hold beyond the highest limit of one caller. It denies nothing to the others. It is negative for a
+    /// moment if a release overtakes another thread's addition.
+    excess_bytes: AtomicIsize,
     select_usage: fn(&CallerUsage) -> &AtomicUsize,
 }
 
-/// The limit that was reached: whose it is, and its value.
+/// The limit that was reached: whose it is, and its bytes.
 pub(crate) type ReachedLimit = (&'static str, usize);
 
 impl SharedBudget {
-    /// Leaves an eighth of `limit`, and at least `min_remainder`, to the other callers.
+    /// One caller leaves the others an eighth of the account's limit, or `min_remainder_bytes` up to half of it.
     pub fn new(
-        limit: usize,
-        min_remainder: usize,
+        account: MemoryAccount,
+        min_remainder_bytes: usize,
         select_usage: fn(&CallerUsage) -> &AtomicUsize,
     ) -> SharedBudget {
-        let caller_limit = limit - min_remainder.max(limit / 8);
-        SharedBudget { limit, caller_limit, total: AtomicIsize::new(0), select_usage }
+        SharedBudget { account, min_remainder_bytes, excess_bytes: AtomicIsize::new(0), select_usage }
     }
 
     pub fn get_total(&self) -> usize {
-        self.total.load(Ordering::Relaxed).max(0) as usize
+        self.account
+            .get_used_bytes()
+            .saturating_sub(self.excess_bytes.load(Ordering::Relaxed).max(0) as usize)
     }
 
-    /// Fails unless `amount` more fits into the limits of `caller` and of the node.
-    pub fn check_capacity(&self, caller: &CallerUsage, amount: usize) -> Result<(), ReachedLimit> {
-        if (self.select_usage)(caller).load(Ordering::Relaxed) + amount > self.caller_limit {
-            return Err(("address and role", self.caller_limit));
+    pub fn compute_caller_limit(&self, limit_bytes: usize) -> usize {
+        limit_bytes - self.min_remainder_bytes.clamp(limit_bytes / 8, limit_bytes / 2)
+    }
+
+    /// Fails unless `size_bytes` more fit into the limits of `caller` and of the node.
+    pub fn check_capacity(&self, caller: &CallerUsage, size_bytes: usize) -> Result<(), ReachedLimit> {
+        let limit_bytes = self.account.get_limit_bytes();
+        let caller_limit_bytes = self.compute_caller_limit(limit_bytes);
+        if (self.select_usage)(caller).load(Ordering::Relaxed) + size_bytes > caller_limit_bytes {
+            return Err(("address and role", caller_limit_bytes));
         }
-        if self.get_total() + amount > self.limit { Err(("node", self.limit)) } else { Ok(()) }
-    }
-
-    /// Ignores the limits.
-    pub fn add_usage(&self, caller: &CallerUsage, amount: usize) {
-        let previous = (self.select_usage)(caller).fetch_add(amount, Ordering::Relaxed);
-        self.total.fetch_add(self.limit_amount(previous, amount), Ordering::Relaxed);
-    }
-
-    pub fn remove_usage(&self, caller: &CallerUsage, amount: usize) {
-        let remaining = (self.select_usage)(caller).fetch_sub(amount, Ordering::Relaxed) - amount;
-        self.total.fetch_sub(self.limit_amount(remaining, amount), Ordering::Relaxed);
-    }
-
-    /// Returns the part of `amount` that is within `caller_limit`, on top of `usage`.
-    fn limit_amount(&self, usage: usize, amount: usize) -> isize {
-        amount.min(self.caller_limit.saturating_sub(usage)) as isize
+        if self.get_total() + size_bytes > limit_bytes { Err(("node", limit_bytes)) } else { Ok(()) }
     }
 
     pub fn create_reservation(&self, caller: &Arc<CallerUsage>) -> Reservation<'_> {
-        Reservation { budget: self, caller: caller.clone(), amount: 0 }
+        Reservation {
+            budget: self,
+            caller: caller.clone(),
+            memory: zonemeta_memory::Reservation::new(&self.account),
+        }
+    }
+
+    fn count_excess_bytes(&self, usage_bytes: usize) -> isize {
+        usage_bytes.saturating_sub(self.compute_caller_limit(self.account.get_max_bytes())) as isize
     }
 }
 
-/// Counts toward a budget until it is dropped.
+/// Counts toward its caller and its account until it is dropped.
 #[derive(Debug)]
 pub(crate) struct Reservation<'a> {
     budget: &'a SharedBudget,
     caller: Arc<CallerUsage>,
-    amount: usize,
+    memory: zonemeta_memory::Reservation<&'a MemoryAccount>,
 }
 
 impl Reservation<'_> {
     /// `other` has the same budget and caller.
     pub fn merge_reservation(&mut self, mut other: Self) {
-        self.amount += std::mem::take(&mut other.amount);
+        self.memory.merge_reservation(&mut other.memory);
     }
 
-    /// Each thread that calls this at the same time can exceed the limits by one increase.
-    pub fn raise_amount(&mut self, amount: usize) -> Result<(), ReachedLimit> {
-        if let missing_amount @ 1.. = amount.saturating_sub(self.amount) {
-            self.budget.check_capacity(&self.caller, missing_amount)?;
-            self.budget.add_usage(&self.caller, missing_amount);
-            self.amount = amount;
+    /// A caller's only reservation may also grow where the account guarantees that.
+    pub fn raise_size(&mut self, size_bytes: usize) -> Result<(), ReachedLimit> {
+        let (budget, own_bytes) = (self.budget, self.memory.get_size_bytes());
+        if size_bytes > own_bytes {
+            budget.check_capacity(&self.caller, size_bytes - own_bytes).or_else(|reached_limit| {
+                let is_only_one = (budget.select_usage)(&self.caller).load(Ordering::Relaxed) == own_bytes;
+                (is_only_one && budget.account.guarantees_growth(own_bytes))
+                    .then_some(())
+                    .ok_or(reached_limit)
+            })?;
+            self.set_size(size_bytes);
         }
         Ok(())
+    }
+
+    /// Ignores the limits.
+    pub fn set_size(&mut self, size_bytes: usize) {
+        // `fetch_add` wraps too, so this also subtracts.
+        let (budget, difference) = (self.budget, size_bytes.wrapping_sub(self.memory.get_size_bytes()));
+        if difference == 0 {
+            return;
+        }
+        self.memory.set_size(size_bytes);
+        let usage_bytes = (budget.select_usage)(&self.caller).fetch_add(difference, Ordering::Relaxed);
+        let excess_bytes = budget.count_excess_bytes(usage_bytes.wrapping_add(difference))
+            - budget.count_excess_bytes(usage_bytes);
+        if excess_bytes != 0 {
+            budget.excess_bytes.fetch_add(excess_bytes, Ordering::Relaxed);
+        }
     }
 }
 
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
-        if self.amount > 0 {
-            self.budget.remove_usage(&self.caller, self.amount);
-        }
+        self.set_size(0);
     }
 }

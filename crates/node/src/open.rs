@@ -166,7 +166,6 @@ fn load_node(
         rebuild: Rebuild::load_state(&disk, !claims.list_starts().is_empty(), worker_count)?,
         change_log_budget: Default::default(),
         lifecycle_pacer: zonemeta_objects::LifecyclePacer::new(worker_count),
-        request_memory: zonemeta_objects::RequestMemory::new(settings.request_share_bytes),
     });
     let is_drained = disk.has_marker(DRAIN_MARKER_NAME)?;
     let space_limits = Arc::<SpaceLimits>::default();

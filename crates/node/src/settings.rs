@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use zonemeta_memory::MemoryPool;
 use zonemeta_protocol::{ClusterId, ClusterMap, NodeId, NodeInfo, WIRE_VERSION};
 use zonemeta_replication::ReplicationSettings;
 use zonemeta_storage::LogOptions;
@@ -33,8 +34,8 @@ pub struct NodeSettings {
     pub min_replay_bytes: u64,
     /// Memory for entries that a follower still lacks. Beyond it, the follower needs a snapshot.
     pub retained_log_bytes: usize,
-    /// The argument of [`zonemeta_objects::RequestMemory::new`].
-    pub request_share_bytes: usize,
+    /// For requests and the catalog. No other node may share it.
+    pub memory: MemoryPool,
     /// Memory for the bucket catalog. While this node leads the controller, it refuses new names beyond it.
     pub catalog_bytes: usize,
     /// Puts are refused when less is free. Defaults to 5% of the disk, up to 4 GiB. The node raises it to what its
@@ -76,7 +77,7 @@ impl NodeSettings {
             checkpoint_bytes: 48 << 20,
             min_replay_bytes: 24 << 20,
             retained_log_bytes: 256 << 20,
-            request_share_bytes: zonemeta_objects::RequestMemory::DEFAULT_SHARE_BYTES,
+            memory: MemoryPool::default(),
             catalog_bytes: usize::MAX,
             min_free_bytes: None,
             busy_message_count: 150,

@@ -4,6 +4,7 @@
 //! all stripes. The leader evaluates every write of its term, so it can keep the result until a write may change it.
 
 use rustc_hash::FxHashMap;
+use zonemeta_memory::MemoryClass;
 use zonemeta_protocol::{
     ListEntry, Position, PrefixText, STRIPE_PREFIX_BYTES, ScanRequest, ScanResponse, decode_key,
 };
@@ -140,7 +141,7 @@ impl DirectoryCache {
         }
         self.size_bytes += directory.names.capacity() + directory.end.capacity() - previous_bytes;
         while self.size_bytes > self.reservations.len() * RESERVATION_BYTES {
-            match memory.directories.reserve_bytes(RESERVATION_BYTES) {
+            match memory.reserve_bytes(MemoryClass::DirectoryCaches, RESERVATION_BYTES) {
                 Ok(reservation) => self.reservations.extend(reservation),
                 Err(_) => *self = DirectoryCache::default(),
             }

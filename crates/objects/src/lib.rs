@@ -24,7 +24,7 @@
 //! | `pipeline`, `in_flight` | Unapplied proposals, their rows, and the responses that wait for them |
 //! | `shard_time`, `used_times`, `sweep` | Request ID expiry, and the purge of expired outcomes |
 //! | `rows`, `record_row`, `digest`, `machine_state`, `stored_types` | Stored formats |
-//! | `memory` | The budgets for large results and large replaced rows |
+//! | `memory` | The reservations of large results and large replaced rows |
 //! | `outcome_filter`, `empty_ranges`, `directory_cache` | Avoidable lookups and scans |
 
 mod bucket_table;

@@ -12,6 +12,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use zonemeta_memory::MemoryClass;
 use zonemeta_protocol::{Condition, Mutation, Position, Rejection, Uuid};
 use zonemeta_replication::{MachineContext, ReplyId, RequestRead, RequestReadFunction};
 use zonemeta_storage::{BlockReads, CachedRead, RowReader, StorageResult};
@@ -155,7 +156,7 @@ impl Lookup {
             let related = RelatedRows::read_rows(reader, &self.request.position, write, has_record)?;
             self.rows.related = Some(Box::new(related));
         }
-        self.reservation = memory.read_results.reserve_bytes(self.rows.estimate_size_bytes());
+        self.reservation = memory.reserve_bytes(MemoryClass::ReadResults, self.rows.estimate_size_bytes());
         if self.reservation.is_err() {
             self.rows = KeyRows::EMPTY;
         }
@@ -231,10 +232,10 @@ impl ObjectMachine {
     fn finish_lookup(&mut self, context: &mut MachineContext<'_>, lookup: &Lookup) -> StorageResult<()> {
         let Lookup { request, rows, .. } = lookup;
         let reservation = match &lookup.reservation {
-            Ok(_) => self
-                .memory
-                .replaced_rows
-                .reserve_bytes(request.get_write().map_or(0, |_| rows.estimate_size_bytes())),
+            Ok(_) => self.memory.reserve_bytes(
+                MemoryClass::ReplacedRows,
+                request.get_write().map_or(0, |_| rows.estimate_size_bytes()),
+            ),
             Err(rejection) => Err(rejection.clone()),
         };
         match reservation {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use zonemeta_memory::MemoryClass;
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{
     BucketCommand, Feature, KeyQuery, MonotonicTime, Mutation, Position, PositionRange, RecoveryEpoch,
@@ -77,7 +78,8 @@ pub(crate) type Reserved<T> = Result<(T, Option<Reservation>), Rejection>;
 
 impl RequestMemory {
     pub(crate) fn reserve_reply(&self, reply: Reply) -> Reserved<Reply> {
-        self.read_results.reserve_bytes(reply.estimate_read_bytes()).map(|reservation| (reply, reservation))
+        self.reserve_bytes(MemoryClass::ReadResults, reply.estimate_read_bytes())
+            .map(|reservation| (reply, reservation))
     }
 
     /// Returns a read job that answers `reply_id` with the result of `read_reply`.

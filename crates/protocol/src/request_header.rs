@@ -56,6 +56,14 @@ impl RequestHeader {
     }
 }
 
+/// Returns the ID of the [`crate::Request`] whose encoding starts with `prefix`.
+pub fn parse_request_id(mut prefix: &[u8]) -> Option<u64> {
+    match crate::codec::is_tagged(prefix) {
+        true => crate::codec::decode_first_field(prefix, "id"),
+        false => take_varint(&mut prefix),
+    }
+}
+
 #[inline]
 fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
     let mut value = 0;
@@ -75,6 +83,20 @@ mod tests {
     use crate::{
         Condition, Mutation, PositionRange, Request, RequestBody, ScanRequest, Uuid, WriteRequest, codec,
     };
+
+    #[test]
+    fn parse_the_id_from_the_start_of_either_encoding() {
+        for id in [0, 127, 128, 1 << 40, u64::MAX] {
+            let request = Request {
+                id,
+                timeout_ms: 1,
+                body: RequestBody::ListCachedBuckets { start_after: "a".into() },
+            };
+            let (positional, tagged) = (codec::encode(&request), codec::encode_message(&request));
+            assert!(codec::is_tagged(&tagged));
+            assert_eq!([&positional[..], &tagged[..16]].map(parse_request_id), [Some(id); 2]);
+        }
+    }
 
     #[test]
     fn parse_the_same_fields_as_the_decoder() {

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use zonemeta_engine::SharedScheduler;
-use zonemeta_node::{SharedMap, WorkerAssignment};
+use zonemeta_node::{NodeSettings, SharedMap, WorkerAssignment};
 use zonemeta_protocol::{ClusterId, Hello, NodeId, NodeInfo};
 use zonemeta_transport::TlsContext;
 
@@ -18,6 +18,8 @@ use crate::threads::inbox::Inbox;
 /// Lasts as long as the process.
 pub(crate) struct ProcessState {
     pub config: NodeConfig,
+    /// Derived from `config`. Its memory pool is the only one of the process.
+    pub settings: NodeSettings,
     pub tls: Option<TlsContext>,
     pub metrics: Metrics,
     pub scheduler: Arc<SharedScheduler>,

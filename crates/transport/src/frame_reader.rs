@@ -3,6 +3,7 @@
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::Instant;
+use zonemeta_memory::Reservation;
 use zonemeta_protocol::codec;
 
 use crate::frame_buffer::{FrameBuffer, PARTIAL_FRAME_TIMEOUT, RETAINED_BUFFER_BYTES};
@@ -46,23 +47,43 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Reads until at least one complete frame is buffered. Cancel-safe.
     pub async fn wait_for_frame(&mut self) -> Result<(), TransportError> {
         while self.buffer.find_payload()?.is_none() {
-            self.prepare_buffer();
-            let is_partial = !self.buffer.is_empty();
-            let read = self.source.read_buf(&mut self.buffer.bytes);
-            let read_bytes = if is_partial {
-                let timeout = PARTIAL_FRAME_TIMEOUT;
-                let deadline = *self.partial_frame_deadline.get_or_insert_with(|| Instant::now() + timeout);
-                tokio::time::timeout_at(deadline, read)
-                    .await
-                    .map_err(|_| TransportError::Timeout { stage: "receiving a frame", timeout })??
-            } else {
-                read.await?
-            };
-            if read_bytes == 0 {
-                return Err(TransportError::Closed);
-            }
+            self.receive_bytes().await?;
         }
         Ok(())
+    }
+
+    /// Like [`FrameReader::wait_for_frame`], with `reservation` for an incomplete request. Without memory for one, it
+    /// returns the request's ID, and discards the request as it arrives.
+    pub async fn wait_for_request(
+        &mut self,
+        reservation: &mut Reservation,
+    ) -> Result<Option<u64>, TransportError> {
+        while self.buffer.find_payload()?.is_none() {
+            if let Some(refused_id) = self.buffer.reserve_partial_request(reservation)? {
+                return Ok(Some(refused_id));
+            }
+            self.receive_bytes().await?;
+        }
+        Ok(None)
+    }
+
+    async fn receive_bytes(&mut self) -> Result<(), TransportError> {
+        self.prepare_buffer();
+        let is_partial = !self.buffer.is_empty();
+        let read = self.source.read_buf(&mut self.buffer.bytes);
+        let read_bytes = if is_partial {
+            let timeout = PARTIAL_FRAME_TIMEOUT;
+            let deadline = *self.partial_frame_deadline.get_or_insert_with(|| Instant::now() + timeout);
+            tokio::time::timeout_at(deadline, read)
+                .await
+                .map_err(|_| TransportError::Timeout { stage: "receiving a frame", timeout })??
+        } else {
+            read.await?
+        };
+        if self.buffer.skip_refused_bytes() {
+            self.partial_frame_deadline = None;
+        }
+        if read_bytes == 0 { Err(TransportError::Closed) } else { Ok(()) }
     }
 
     /// Returns the payload of the next frame, or `None` if no complete frame is buffered.

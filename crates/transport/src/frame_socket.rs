@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use zonemeta_memory::{prefetch_range, prefetch_value};
+use zonemeta_memory::{Reservation, prefetch_range, prefetch_value};
 use zonemeta_protocol::{Hello, MonotonicTime};
 
 use crate::frame_buffer::{FrameBuffer, PARTIAL_FRAME_TIMEOUT, RETAINED_BUFFER_BYTES};
@@ -130,18 +130,30 @@ impl FrameSocket {
         };
         let result = if received.len() == CHUNK_BYTES { Received::Part } else { Received::All };
         self.input.discard_consumed_bytes();
-        let Some(tls) = &mut self.tls else {
+        if self.tls.is_none() {
             self.input.bytes.extend_from_slice(received);
-            return Ok(result);
-        };
-        while !received.is_empty() {
+        }
+        while let Some(tls) = self.tls.as_mut().filter(|_| !received.is_empty()) {
             if tls.read_tls(&mut received)? == 0 {
                 return Err(TransportError::Closed);
             }
             tls.process_new_packets().map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
             move_plaintext(tls, &mut self.input.bytes)?;
         }
+        if self.input.skip_refused_bytes() {
+            self.partial_frame_since = None;
+        }
         Ok(result)
+    }
+
+    /// Call this once [`FrameSocket::take_frame`] has returned `None`. It sets `reservation` to cover an incomplete
+    /// request. Without memory for that, it discards the request as it arrives, and returns its ID once.
+    #[inline]
+    pub fn reserve_partial_request(
+        &mut self,
+        reservation: &mut Reservation,
+    ) -> Result<Option<u64>, TransportError> {
+        self.input.reserve_partial_request(reservation)
     }
 
     /// Returns the payload of the next frame, or `None` if no complete frame is buffered.

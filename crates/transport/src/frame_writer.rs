@@ -3,59 +3,23 @@
 use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
+use zonemeta_memory::{MemoryAccount, Reservation};
 use zonemeta_protocol::codec;
 
 use crate::frame_buffer::RETAINED_BUFFER_BYTES;
 use crate::{FRAME_HEADER_BYTES, TransportError};
 
-/// The part of each queue that a [`QueueBudget`] does not count, so that short queues write to no shared cache line.
+/// The part of each queue that its account does not count, so that short queues write to no shared cache line.
 const UNCOUNTED_BYTES: usize = 16 << 10;
-/// While its budget is nearly exhausted, a queue that counts toward it is closed after this long without progress.
+/// While its account is nearly exhausted, a queue that counts toward it is closed after this long without progress.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_PROGRESS_BYTES: u64 = 256 << 10;
-
-/// Bounds the unwritten bytes of several queues together.
-///
-/// From `limit_bytes` on, the capacity of each is 16 KiB, so that a queue whose consumer keeps up still takes a message
-/// of any size. From twice `limit_bytes` on, no queue takes a message above 16 KiB. From three quarters of
-/// `limit_bytes` on, the writer of a stalled queue fails, so that those limits do not last.
-pub struct QueueBudget {
-    limit_bytes: usize,
-    used_bytes: AtomicUsize,
-}
-
-impl QueueBudget {
-    pub fn new(limit_bytes: usize) -> Arc<QueueBudget> {
-        Arc::new(QueueBudget { limit_bytes, used_bytes: AtomicUsize::new(0) })
-    }
-
-    /// Like [`create_frame_queue`], for a queue that counts toward this budget.
-    pub fn create_queue(self: &Arc<Self>, capacity_bytes: usize) -> (FrameSender, FrameWriter) {
-        let queue = Arc::new(Queue {
-            capacity_bytes,
-            budget: self.clone(),
-            state: Mutex::default(),
-            frames_queued: Notify::new(),
-            space_freed: Notify::new(),
-        });
-        (FrameSender(queue.clone()), FrameWriter(queue))
-    }
-
-    fn is_nearly_exhausted(&self) -> bool {
-        self.used_bytes.load(Ordering::Relaxed) >= self.limit_bytes / 4 * 3
-    }
-
-    fn has_reached_limit(&self, limit_factor: usize) -> bool {
-        self.used_bytes.load(Ordering::Relaxed) / limit_factor >= self.limit_bytes
-    }
-}
 
 /// The message was not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -66,19 +30,16 @@ pub enum SendError {
     Closed,
 }
 
-#[derive(Default)]
 struct QueueState {
     buffer: Vec<u8>,
     /// Bytes that the writer has taken from `buffer` and not yet written.
     taken_bytes: usize,
-    /// This queue's part of [`QueueBudget::used_bytes`].
-    counted_bytes: usize,
+    reservation: Reservation,
     is_closed: bool,
 }
 
 struct Queue {
     capacity_bytes: usize,
-    budget: Arc<QueueBudget>,
     state: Mutex<QueueState>,
     frames_queued: Notify,
     space_freed: Notify,
@@ -86,7 +47,31 @@ struct Queue {
 
 /// Creates a queue that accepts a message while it holds less than `capacity_bytes`.
 pub fn create_frame_queue(capacity_bytes: usize) -> (FrameSender, FrameWriter) {
-    QueueBudget::new(usize::MAX).create_queue(capacity_bytes)
+    create_counted_frame_queue(capacity_bytes, &MemoryAccount::with_limit(usize::MAX))
+}
+
+/// Like [`create_frame_queue`], for one of several queues whose unwritten bytes share `account`.
+///
+/// From half of the account's limit on, the capacity of each is 16 KiB, so that a queue whose consumer keeps up still
+/// takes a message of any size. At the limit, no queue takes a message above 16 KiB. From three eighths of the limit on,
+/// the writer of a stalled queue fails, so that those restrictions do not last.
+pub fn create_counted_frame_queue(
+    capacity_bytes: usize,
+    account: &MemoryAccount,
+) -> (FrameSender, FrameWriter) {
+    let state = QueueState {
+        buffer: Vec::new(),
+        taken_bytes: 0,
+        reservation: account.reserve_bytes(0),
+        is_closed: false,
+    };
+    let queue = Arc::new(Queue {
+        capacity_bytes,
+        state: Mutex::new(state),
+        frames_queued: Notify::new(),
+        space_freed: Notify::new(),
+    });
+    (FrameSender(queue.clone()), FrameWriter(queue))
 }
 
 /// Appends the header and the encoding of `message` to `buffer`.
@@ -136,12 +121,12 @@ impl FrameSender {
         let start = state.buffer.len();
         encode_frame(message, &mut state.buffer);
         let frame_bytes = state.buffer.len() - start;
-        if !is_forced && frame_bytes > UNCOUNTED_BYTES && self.0.budget.has_reached_limit(2) {
+        if !is_forced && frame_bytes > UNCOUNTED_BYTES && state.is_account_filled(8) {
             state.buffer.truncate(start);
             state.buffer.shrink_to(UNCOUNTED_BYTES);
             return Err(SendError::Full);
         }
-        self.0.update_budget(&mut state);
+        state.update_reservation();
         drop(state);
         if start == 0 {
             self.0.frames_queued.notify_one();
@@ -150,20 +135,23 @@ impl FrameSender {
     }
 }
 
-impl Queue {
-    fn update_budget(&self, state: &mut QueueState) {
-        let counted_bytes = (state.buffer.len() + state.taken_bytes).saturating_sub(UNCOUNTED_BYTES);
-        let previous_bytes = std::mem::replace(&mut state.counted_bytes, counted_bytes);
-        if counted_bytes != previous_bytes {
-            // `fetch_add` wraps too, so this also subtracts.
-            self.budget.used_bytes.fetch_add(counted_bytes.wrapping_sub(previous_bytes), Ordering::Relaxed);
-        }
+impl QueueState {
+    fn update_reservation(&mut self) {
+        self.reservation.set_size((self.buffer.len() + self.taken_bytes).saturating_sub(UNCOUNTED_BYTES));
     }
 
+    /// Whether the account's usage has reached `eighth_count` eighths of its limit.
+    fn is_account_filled(&self, eighth_count: usize) -> bool {
+        let account = self.reservation.get_account();
+        account.get_used_bytes() >= account.get_limit_bytes().div_ceil(8) * eighth_count
+    }
+}
+
+impl Queue {
     fn check_capacity(&self, state: &QueueState, is_forced: bool) -> Result<(), SendError> {
         let size_bytes = state.buffer.len() + state.taken_bytes;
-        let is_full = size_bytes >= self.capacity_bytes
-            || size_bytes >= UNCOUNTED_BYTES && self.budget.has_reached_limit(1);
+        let is_full =
+            size_bytes >= self.capacity_bytes || size_bytes >= UNCOUNTED_BYTES && state.is_account_filled(4);
         if state.is_closed {
             Err(SendError::Closed)
         } else if is_full && !is_forced {
@@ -231,8 +219,9 @@ impl FrameWriter {
             }
             let previous_bytes = std::mem::replace(&mut delivered_bytes, count_delivered_bytes());
             if delivered_bytes < previous_bytes + MIN_PROGRESS_BYTES
-                && self.0.budget.is_nearly_exhausted()
-                && self.0.state.lock().unwrap().counted_bytes > 0
+                && let state = self.0.state.lock().unwrap()
+                && state.reservation.get_size_bytes() > 0
+                && state.is_account_filled(3)
             {
                 return Err(io::Error::new(
                     io::ErrorKind::TimedOut,
@@ -242,7 +231,7 @@ impl FrameWriter {
         }
         let mut state = self.0.state.lock().unwrap();
         state.taken_bytes -= buffer.len();
-        self.0.update_budget(&mut state);
+        state.update_reservation();
         drop(state);
         self.0.space_freed.notify_waiters();
         Ok(())
@@ -251,9 +240,10 @@ impl FrameWriter {
 
 impl Drop for FrameWriter {
     fn drop(&mut self) {
-        let closed_state = QueueState { is_closed: true, ..QueueState::default() };
-        let state = std::mem::replace(&mut *self.0.state.lock().unwrap(), closed_state);
-        self.0.budget.used_bytes.fetch_sub(state.counted_bytes, Ordering::Relaxed);
+        let mut state = self.0.state.lock().unwrap();
+        (state.buffer, state.taken_bytes, state.is_closed) = (Vec::new(), 0, true);
+        state.update_reservation();
+        drop(state);
         self.0.space_freed.notify_waiters();
     }
 }

@@ -29,7 +29,9 @@ pub use connector::connect_addresses;
 pub use error::TransportError;
 pub use frame_reader::FrameReader;
 pub use frame_socket::{FrameSocket, Received, SocketBuffers};
-pub use frame_writer::{FrameSender, FrameWriter, QueueBudget, SendError, create_frame_queue, encode_frame};
+pub use frame_writer::{
+    FrameSender, FrameWriter, SendError, create_counted_frame_queue, create_frame_queue, encode_frame,
+};
 pub use identity::{CredentialName, IDENTITY_SUFFIX, Identity, NODE_SERVER_NAME, Role, format_cluster_name};
 pub use poller::{Poller, SocketEvent, Waker};
 pub use resolver::{find_cached_addresses, prefetch_addresses, resolve_address};

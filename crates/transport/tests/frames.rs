@@ -8,8 +8,9 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf, duplex};
+use zonemeta_memory::MemoryAccount;
 use zonemeta_transport::{
-    FrameReader, PreciseTimer, QueueBudget, SendError, TransportError, create_frame_queue,
+    FrameReader, PreciseTimer, SendError, TransportError, create_counted_frame_queue, create_frame_queue,
     read_monotonic_clock,
 };
 
@@ -190,10 +191,10 @@ async fn sleep_to_the_new_deadline_after_a_cancelled_sleep() {
 #[test]
 fn bound_the_unwritten_bytes_of_all_queues_of_a_budget() {
     const LIMIT_BYTES: usize = 4 << 20;
-    let (budget, message) = (QueueBudget::new(LIMIT_BYTES), "x".repeat(128 << 10));
+    let (budget, message) = (MemoryAccount::with_limit(2 * LIMIT_BYTES), "x".repeat(128 << 10));
     // The second iteration requires that closed queues have released their bytes.
     for _ in 0..2 {
-        let queues = Vec::from_iter((0..100).map(|_| budget.create_queue(LIMIT_BYTES / 2)));
+        let queues = Vec::from_iter((0..100).map(|_| create_counted_frame_queue(LIMIT_BYTES / 2, &budget)));
         let message_counts = Vec::from_iter(
             queues
                 .iter()
@@ -208,7 +209,8 @@ fn bound_the_unwritten_bytes_of_all_queues_of_a_budget() {
 
 #[tokio::test]
 async fn release_the_budget_of_written_frames() {
-    let ((sender, writer), message) = (QueueBudget::new(1).create_queue(usize::MAX), "x".repeat(128 << 10));
+    let ((sender, writer), message) =
+        (create_counted_frame_queue(usize::MAX, &MemoryAccount::with_limit(2)), "x".repeat(128 << 10));
     sender.send_message(&message).unwrap();
     assert_eq!(sender.send_message(&message), Err(SendError::Full));
     tokio::spawn(writer.write_frames(tokio::io::sink()));
@@ -221,10 +223,11 @@ async fn close_stalled_queue_only_while_its_budget_is_nearly_exhausted() {
     for (size_kib, kib_per_s, is_closed) in
         [(800, 0, true), (800, 50, true), (700, 0, false), (800, 100, false)]
     {
-        let (budget, started_at) = (QueueBudget::new(1 << 20), tokio::time::Instant::now());
+        let (budget, started_at) = (MemoryAccount::with_limit(2 << 20), tokio::time::Instant::now());
         let count_delivered_bytes = move || (1000 + started_at.elapsed().as_secs() * kib_per_s) << 10;
         let [(sender, _source), (short_sender, _short_source)] = [size_kib, 8].map(|size_kib| {
-            let ((sender, writer), (sink, source)) = (budget.create_queue(usize::MAX), duplex(1 << 10));
+            let ((sender, writer), (sink, source)) =
+                (create_counted_frame_queue(usize::MAX, &budget), duplex(1 << 10));
             sender.send_message(&"x".repeat(size_kib << 10)).unwrap();
             tokio::spawn(writer.write_paced_frames(sink, || None, count_delivered_bytes));
             (sender, source)
@@ -232,5 +235,30 @@ async fn close_stalled_queue_only_while_its_budget_is_nearly_exhausted() {
         tokio::time::sleep(Duration::from_secs(7)).await;
         assert_eq!(sender.is_closed(), is_closed, "size_kib={size_kib}, kib_per_s={kib_per_s}");
         assert!(!short_sender.is_closed());
+    }
+}
+
+#[tokio::test]
+async fn skip_only_large_requests_while_their_account_is_exhausted() {
+    let (account, mut bytes) = (MemoryAccount::with_limit(1 << 20), Vec::new());
+    let sizes = [200 << 10, 10, 300 << 10, 400 << 10, 15 << 10];
+    for (id, size_bytes) in (0u64..).zip(sizes) {
+        zonemeta_transport::encode_frame(&(id, "x".repeat(size_bytes)), &mut bytes);
+    }
+    for (other_bytes, expected) in [(0, [true; 5]), (1 << 20, [false, true, false, false, true])] {
+        for seed in 0..20 {
+            let (_other, mut reservation) = (account.reserve_bytes(other_bytes), account.reserve_bytes(0));
+            let mut reader = FrameReader::new(ChunkedSource::new(bytes.clone(), seed), MAX_FRAME_BYTES);
+            for (id, is_received) in (0u64..).zip(expected) {
+                let refused_id = reader.wait_for_request(&mut reservation).await.unwrap();
+                assert_eq!(refused_id, (!is_received).then_some(id), "seed={seed}");
+                if is_received {
+                    let ((received_id, text), _) = reader.take_message::<(u64, String)>().unwrap().unwrap();
+                    assert_eq!((received_id, text.len()), (id, sizes[id as usize]));
+                }
+            }
+            assert!(matches!(reader.wait_for_request(&mut reservation).await, Err(TransportError::Closed)));
+            assert_eq!(reservation.get_size_bytes(), 0);
+        }
     }
 }

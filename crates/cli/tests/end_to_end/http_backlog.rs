@@ -11,6 +11,7 @@ use tonic::transport::Channel;
 
 use crate::cluster::DevCluster;
 use crate::process::*;
+use crate::tls::{CURL_CREDENTIALS, generate_cluster};
 
 #[test]
 fn count_timeout_from_arrival_at_paused_node() {
@@ -33,6 +34,60 @@ fn count_timeout_from_arrival_at_paused_node() {
     stream.read_to_string(&mut response).unwrap();
     assert!(response.contains(" 503 ") && response.contains("timeout_ms is 200"), "{response}");
     client.get_object(&bucket, "key").expect_error(404, "no_such_key");
+}
+
+/// Runs `send_request` while the process `pid` is paused for the first 2 s.
+fn pause_during<T: Send>(pid: u32, send_request: impl FnOnce() -> T + Send) -> T {
+    send_signal(pid, Signal::STOP);
+    wait_for_thread_states(pid, 'T');
+    std::thread::scope(|scope| {
+        let sender = scope.spawn(send_request);
+        std::thread::sleep(Duration::from_secs(2));
+        send_signal(pid, Signal::CONT);
+        sender.join().unwrap()
+    })
+}
+
+/// The last byte of this body cannot arrive until the node reads.
+#[test]
+fn count_timeout_of_body_beyond_the_receive_buffer_from_its_first_byte() {
+    let cluster = DevCluster::start(3);
+    let client = cluster.connect_http(0);
+    let bucket = client.create_bucket();
+    let body = json!({
+        "bucket": bucket, "key": "key", "size": 1, "checksum": "00", "locations": [], "timeout_ms": 500
+    });
+    let body = body.to_string() + &" ".repeat(3 << 20);
+    let response = pause_during(cluster.nodes[0].pid, || client.post_bytes("put_object", body.as_bytes()));
+    assert!(
+        response.status == 503 && response.body.to_string().contains("timeout_ms is 500"),
+        "{response:?}"
+    );
+    client.get_object(&bucket, "key").expect_error(404, "no_such_key");
+}
+
+#[test]
+fn count_timeout_of_first_request_from_the_start_of_its_tls_handshake() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+    let mut command = build_command(PROGRAM);
+    command
+        .args(["node", "--config", &generate_cluster(directory.path(), &ports)[0]])
+        .env("RUST_LOG", "error");
+    let (node, address) =
+        (ChildGuard(command.spawn().unwrap()), format!("127.0.0.1:{}", ports.base_port + 1));
+    wait_until(|| TcpStream::connect(&address).map_err(|error| error.to_string()));
+    let mut command = build_command("curl");
+    command.current_dir(directory.path().join("administrator")).args(CURL_CREDENTIALS);
+    command.args([
+        "--silent",
+        "--noproxy",
+        "*",
+        "--data",
+        r#"{"bucket":"photos","key":"key","timeout_ms":500}"#,
+    ]);
+    command.arg(format!("https://{address}/v1/get_object"));
+    let response = pause_during(node.0.id(), || run_command(&mut command).expect_success());
+    assert!(response.contains("at this node; timeout_ms is 500"), "{response}");
 }
 
 #[tokio::test]
@@ -68,7 +123,7 @@ async fn limit_unread_responses_of_one_connection() {
     tokio::time::timeout(TIMEOUT, async { while get_record().await.status() != 200 {} }).await.unwrap();
 }
 
-fn encode_http2_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+pub fn encode_http2_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[frame_type, flags], &stream_id.to_be_bytes(), payload]
         .concat()
 }

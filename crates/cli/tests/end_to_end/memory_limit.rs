@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
+use zonemeta_protocol::{Rejection, Reply, Request, RequestBody, Response, codec};
 use zonemeta_server::NodeConfig;
 
 use crate::cluster::DevCluster;
 use crate::http::get_array;
-use crate::process::wait_until;
+use crate::http_backlog::encode_http2_frame;
+use crate::process::{TIMEOUT, wait_until};
 
 const MEMORY_MIB: usize = 128;
 
@@ -236,24 +238,66 @@ fn limit_http_connections_by_the_memory_limit() {
     assert!(sockets.len() < 1000, "the node accepts {} connections", sockets.len());
 }
 
+fn read_frame(socket: &mut TcpStream) -> Vec<u8> {
+    let mut header = [0; 4];
+    socket.read_exact(&mut header).unwrap();
+    let mut payload = vec![0; u32::from_le_bytes(header) as usize];
+    socket.read_exact(&mut payload).unwrap();
+    payload
+}
+
 #[test]
-#[should_panic(expected = "memory_mib is 128")]
-fn known_issue_exceed_memory_limit_with_incomplete_frames() {
+fn stay_within_memory_limit_under_incomplete_frames() {
     const FRAME_BYTES: u32 = 4_000_000;
     let cluster = start_cluster(MEMORY_MIB);
     let send_incomplete_frame = |_| {
         let mut socket = TcpStream::connect(&cluster.nodes[0].address).unwrap();
-        // The frame header, and the three versions with which the node's `Hello` starts.
-        let mut start = [0; 7];
-        socket.read_exact(&mut start).unwrap();
-        let hello = [&5u32.to_le_bytes(), &start[4..], &[0, 0]].concat();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        // The node's `Hello` starts with three versions.
+        let hello = [&5u32.to_le_bytes(), &read_frame(&mut socket)[..3], &[0, 0]].concat();
         let payload = vec![0; FRAME_BYTES as usize - 1];
         socket.write_all(&[&hello[..], &FRAME_BYTES.to_le_bytes(), &payload].concat()).unwrap();
         socket
     };
     // The kernel's buffers take a varying part of each frame, so the count is not fixed.
     let is_within_limit = |_: &u32| read_peak_memory_mib(cluster.nodes[0].pid) < MEMORY_MIB + 16;
-    let _sockets = Vec::from_iter((0..500).take_while(is_within_limit).map(send_incomplete_frame));
+    let mut sockets = Vec::from_iter((0..500).take_while(is_within_limit).map(send_incomplete_frame));
+    assert_memory_limit(&cluster, MEMORY_MIB);
+
+    // A refused request has an answer, and its connection stays usable.
+    let (mut socket, mut bytes) = (sockets.swap_remove(10), vec![0]);
+    zonemeta_transport::encode_frame(
+        &Request { id: 1, timeout_ms: 60_000, body: RequestBody::Ping },
+        &mut bytes,
+    );
+    socket.write_all(&bytes).unwrap();
+    let [refusal, pong] =
+        [(); 2].map(|()| codec::decode_message::<Response>(&read_frame(&mut socket)).unwrap());
+    assert!(
+        matches!(refusal, Response { id: 0, result: Err(Rejection::Overloaded { .. }), .. }),
+        "{refusal:?}"
+    );
+    assert_eq!((pong.id, pong.result), (1, Ok(Reply::Pong)));
+}
+
+/// journal/bugs/small-requests-exceed-memory-limit.md has the cause.
+#[test]
+#[should_panic(expected = "memory_mib is 128")]
+fn known_issue_exceed_memory_limit_with_incomplete_http_requests() {
+    let cluster = start_cluster(MEMORY_MIB);
+    // `POST`, `http`, and then `:path` and `:authority` as literals of HPACK.
+    let headers = [&[0x83, 0x86, 0x04, 14][..], b"/v1/put_object", &[0x01, 9], b"localhost"].concat();
+    let send_incomplete_requests = |_| {
+        let mut socket = TcpStream::connect(&cluster.nodes[0].http_address).unwrap();
+        let mut bytes = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &encode_http2_frame(4, 0, 0, &[])[..]].concat();
+        // Frames of type `HEADERS` with the flag `END_HEADERS`, whose bodies never follow.
+        (0..4000).for_each(|index| bytes.extend(encode_http2_frame(1, 4, 2 * index + 1, &headers)));
+        socket.write_all(&bytes).unwrap();
+        std::thread::sleep(Duration::from_millis(50));
+        socket
+    };
+    let is_within_limit = |_: &u32| read_peak_memory_mib(cluster.nodes[0].pid) < MEMORY_MIB + 16;
+    let _sockets = Vec::from_iter((0..200).take_while(is_within_limit).map(send_incomplete_requests));
     assert_memory_limit(&cluster, MEMORY_MIB);
 }
 

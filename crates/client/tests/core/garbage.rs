@@ -156,19 +156,21 @@ fn list_every_entry_in_short_pages_while_other_listings_hold_the_shared_memory()
     assert_eq!(filter_garbage_page(&mut harness).entries.len(), 7);
 }
 
-/// Each listing holds the entries of one stripe, and waits for the other. journal/bugs/garbage-listings-exceed-proxy-memory.md has the cause.
+fn build_large_entries() -> Vec<ListEntry> {
+    Vec::from_iter((10..50).map(|index| ListEntry::Garbage {
+        key: format!("key-{index}"),
+        uuid: Uuid::nil(),
+        locations: vec![Location::default(); 1000],
+    }))
+}
+
+/// Each listing holds the entries of one stripe, and waits for the other.
 #[test]
-#[should_panic(expected = "exceeds max_outstanding_bytes")]
-fn known_issue_exceed_charged_memory_with_locations_in_garbage_listings() {
+fn charge_garbage_listings_for_the_locations_that_they_hold() {
     let max_outstanding_bytes = 8 << 20;
     let settings = CoreSettings { max_outstanding_bytes, ..build_settings() };
     let mut harness = Harness::new_warm(settings, build_entry(&[], Some(1)));
-    let locations = vec![Location::default(); 1000];
-    let entries = Vec::from_iter((10..50).map(|index| ListEntry::Garbage {
-        key: format!("key-{index}"),
-        uuid: Uuid::nil(),
-        locations: locations.clone(),
-    }));
+    let entries = build_large_entries();
     let mut held_bytes = 0;
     for _ in 0..12 {
         harness
@@ -184,7 +186,31 @@ fn known_issue_exceed_charged_memory_with_locations_in_garbage_listings() {
         harness.answer(&sent, Ok(Reply::Scan(response)));
         harness.requests.clear();
         harness.assert_idle();
-        held_bytes += entries.len() * size_of_val(&locations[..]);
+        held_bytes += entries.len() * 1000 * size_of::<Location>();
     }
+    assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+    assert!(held_bytes > max_outstanding_bytes / 2, "a listing failed at held_bytes={held_bytes}");
     assert!(held_bytes <= max_outstanding_bytes, "held_bytes={held_bytes} exceeds max_outstanding_bytes");
+}
+
+#[test]
+fn end_the_listing_of_a_burst_whose_locations_exceed_the_limit() {
+    let settings = CoreSettings { max_outstanding_bytes: 6 << 20, ..build_settings() };
+    let mut harness = Harness::new_warm(settings, build_entry(&[], Some(1)));
+    let first_scans = [(); 2].map(|()| {
+        harness
+            .submit(Operation::ListGarbage(ListGarbage { bucket: BUCKET.into(), ..ListGarbage::default() }));
+        harness.answer_bucket_query(build_entry(&[], Some(1)));
+        let sent = harness.take_any_request();
+        harness.requests.clear();
+        sent
+    });
+    for sent in first_scans {
+        assert!(harness.results.is_empty());
+        let ShardRequest::Scan(scan) = sent.get_shard_request().clone() else { panic!("expected a scan") };
+        let response =
+            ScanResponse { entries: build_large_entries(), reached: scan.range.end, is_size_limited: false };
+        harness.answer(&sent, Ok(Reply::Scan(response)));
+    }
+    assert!(harness.take_error().message.contains("max_outstanding_bytes"));
 }

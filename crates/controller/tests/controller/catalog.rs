@@ -31,7 +31,7 @@ fn reads_never_expose_an_uncommitted_change() {
 #[test]
 fn refuse_only_new_names_beyond_the_memory_of_the_catalog() {
     let mut controller = Controller::new(3);
-    controller.machine.limit_catalog_memory(4 << 10);
+    controller.machine.limit_catalog_memory(4 << 10, &zonemeta_memory::MemoryAccount::with_limit(0));
     let [first_id, second_id] = ["first", "second"].map(|name| controller.create_bucket(name, 1));
     let result = controller.execute_request(build_create("third", 1));
     let Err(Rejection::InvalidArgument(message)) = &result else { panic!("{result:?}") };

@@ -103,6 +103,7 @@ mod tests {
     use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 
     use super::*;
+    use crate::body::tests::{MIN_BUDGET_BYTES, build_body_reader};
 
     fn encode_frame(message: &[u8]) -> Vec<u8> {
         [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat()
@@ -113,7 +114,7 @@ mod tests {
         let chunks =
             Vec::from_iter(bytes.chunks(chunk_bytes).map(|chunk| Ok::<_, Infallible>(chunk.to_vec())));
         let body = Body::from_stream(stream::iter(chunks).chain(stream::pending()));
-        (MessageReader::new(body, Arc::default()), Box::leak(Box::new(BodyReader::new(0))))
+        (MessageReader::new(body, Arc::default()), Box::leak(Box::new(build_body_reader(MIN_BUDGET_BYTES))))
     }
 
     #[tokio::test]

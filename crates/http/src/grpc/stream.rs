@@ -83,7 +83,7 @@ impl MetadataService {
         host: impl StreamHost,
     ) -> (Response, impl Future<Output = ()> + Send + 'static) {
         let admission = self.admit_request(connection, &request).and_then(|()| {
-            let permit = get_budgets().body_reader.acquire_permit(&connection.usage);
+            let permit = get_budgets().body_reader.acquire_permit(&connection.usage, 0);
             permit.map_err(|error| build_status(error).into_http())
         });
         let (frames, mut receiver) = mpsc::unbounded_channel();
@@ -170,7 +170,9 @@ impl<H: StreamHost> CallStream<H> {
             let message = format!("calls in progress of this stream reached the limit of {MAX_CALL_COUNT}");
             Err(Error::new(ErrorCode::RetryLater, message))
         } else {
-            reservation.and_then(|reservation| Ok((reservation, budgets.body_reader.acquire_permit(caller)?)))
+            reservation.and_then(|reservation| {
+                Ok((reservation, budgets.body_reader.acquire_permit(caller, bytes.len())?))
+            })
         };
         match admission {
             Ok((reservation, permit)) => Ok(Some(AdmittedCall { call_id, bytes, reservation, permit })),
@@ -239,8 +241,10 @@ async fn run_call(connection: &Connection, call: AdmittedCall) -> FinishedCall {
     };
     // It refers to the connection's read buffer.
     drop(bytes);
+    let parse_call = |request: &[u8]| method.parse_call(request);
     let body =
-        serve_call(connection, request, |request| method.parse_call(request), method.encode_response).await;
+        serve_call(connection, connection.find_arrival_time(), request, parse_call, method.encode_response)
+            .await;
     let result = body.and_then(|body| {
         get_budgets().response_budget.check_response(connection, &body)?;
         Ok((number, body.data))

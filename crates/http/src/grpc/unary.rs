@@ -102,13 +102,14 @@ async fn serve_method(
     method: &'static Method,
     body: Body,
 ) -> Result<Response, Error> {
+    let arrived_at = connection.find_arrival_time();
     let BufferedBody { bytes, reservation: _reservation, permit } = get_budgets()
         .body_reader
         .read_body(&connection.usage, body)
         .await
         .map_err(|failure| failure.error)?;
     let parse_call = |frame: &[u8]| method.parse_call(get_single_message(frame)?);
-    let body = serve_call(&connection, bytes, parse_call, method.encode_response).await?;
+    let body = serve_call(&connection, arrived_at, bytes, parse_call, method.encode_response).await?;
     let mut response = Response::new(get_budgets().response_budget.admit_response(
         connection,
         permit,

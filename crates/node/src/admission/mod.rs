@@ -17,6 +17,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
+use zonemeta_memory::{ChunkedReservation, MemoryClass, MemoryPool};
 use zonemeta_protocol::{
     BucketId, ControlRequest, Flow, MonotonicTime, Rejection, Reply, Response, ShardRequest, Traffic,
 };
@@ -42,6 +43,7 @@ pub(crate) const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// The lower bound keeps every thread of the read pool busy.
 const READ_JOB_COUNTS: RangeInclusive<usize> = 64..=8192;
 const TARGET_READ_DELAY: Duration = Duration::from_millis(50);
+/// Keeps the rounds short where the pool would allow more.
 const MAX_READ_BYTES: usize = 16 << 20;
 /// Copies of the map, the catalog and replica statuses per round. It also bounds the time spent on them.
 const MAX_WORKER_REPLY_BYTES: usize = 2 << 20;
@@ -67,11 +69,13 @@ pub enum AdmissionLimit {
     ReadBytes,
     WriteWindow,
     WritePressure,
+    WriteBytes,
 }
 
 impl AdmissionLimit {
     /// The metric label of each variant, in the order of the discriminants.
-    pub const LABELS: [&str; 5] = ["queue", "read_jobs", "read_bytes", "write_window", "write_pressure"];
+    pub const LABELS: [&str; 6] =
+        ["queue", "read_jobs", "read_bytes", "write_window", "write_pressure", "write_bytes"];
 }
 
 /// A request for a shard.
@@ -130,6 +134,9 @@ pub(crate) struct EffectBuffer {
     pub mutation_bytes: Window,
     /// Includes control traffic, and retries that join a write in progress: they need memory, but hardly any disk.
     read_bytes: Budget,
+    /// The totals of `read_bytes` and `mutation_bytes` in the pool. Half of each limit remains for flows below their share.
+    read_memory: ChunkedReservation,
+    write_memory: ChunkedReservation,
     /// The request ID and position of each write in progress. A collision only charges the wrong budget.
     write_hashes: FxHashSet<u64>,
     /// The mutations that were admitted within [`PACING_HOLD_TIME`] under write pressure.
@@ -148,7 +155,7 @@ pub(crate) struct EffectBuffer {
 }
 
 impl EffectBuffer {
-    pub fn new(slow_request_threshold: Duration) -> EffectBuffer {
+    pub fn new(slow_request_threshold: Duration, memory: &MemoryPool) -> EffectBuffer {
         EffectBuffer {
             effects: Vec::new(),
             bulk_reads: BulkReads::default(),
@@ -163,6 +170,8 @@ impl EffectBuffer {
             read_jobs: Window::new(READ_JOB_COUNTS, TARGET_READ_DELAY),
             mutation_bytes: Window::new(MIN_MUTATION_BYTES..=MAX_MUTATION_BYTES, TARGET_QUEUE_DELAY),
             read_bytes: Budget::default(),
+            read_memory: ChunkedReservation::new(memory.get_account(MemoryClass::ShardReads)),
+            write_memory: ChunkedReservation::new(memory.get_account(MemoryClass::ShardWrites)),
             write_hashes: FxHashSet::default(),
             paced_bytes: Budget::default(),
             paced_charges: VecDeque::new(),
@@ -177,6 +186,17 @@ impl EffectBuffer {
     pub fn adjust_limits(&mut self, now: MonotonicTime) {
         self.read_jobs.adjust_limit(now);
         self.mutation_bytes.adjust_limit(now);
+        self.read_memory.refresh_limit();
+        self.write_memory.refresh_limit();
+    }
+
+    fn compute_read_limit(&self) -> usize {
+        MAX_READ_BYTES.min(self.read_memory.get_limit_bytes() / 2)
+    }
+
+    fn update_reservations(&mut self) {
+        self.read_memory.set_usage(self.read_bytes.get_total());
+        self.write_memory.set_usage(self.mutation_bytes.budget.get_total());
     }
 
     pub fn start_read_job(&mut self, now: MonotonicTime, flow: Flow) -> ReadPermit {
@@ -211,17 +231,20 @@ impl EffectBuffer {
             ShardRequest::Write(write) => Some(FxBuildHasher.hash_one((write.uuid, &write.position))),
             _ => None,
         };
-        let is_new_mutation = is_mutation
-            && !is_control_traffic(&arrival.request)
-            && write_hash.is_none_or(|hash| !self.write_hashes.contains(&hash));
+        let is_control = is_control_traffic(&arrival.request);
+        let is_new_mutation =
+            is_mutation && !is_control && write_hash.is_none_or(|hash| !self.write_hashes.contains(&hash));
         let exceeded_limit = if !self.read_jobs.has_capacity(flow)
             || self.bulk_reads.is_full() && matches!(arrival.request, ShardRequest::BulkScan(_))
         {
             Some(AdmissionLimit::ReadJobs)
         } else if !is_new_mutation {
-            (!self.read_bytes.has_capacity(flow, MAX_READ_BYTES)).then_some(AdmissionLimit::ReadBytes)
+            let limit_bytes = if is_control { MAX_READ_BYTES } else { self.compute_read_limit() };
+            (!self.read_bytes.has_capacity(flow, limit_bytes)).then_some(AdmissionLimit::ReadBytes)
         } else if !self.mutation_bytes.has_capacity(flow) {
             Some(AdmissionLimit::WriteWindow)
+        } else if !self.mutation_bytes.budget.has_capacity(flow, self.write_memory.get_limit_bytes() / 2) {
+            Some(AdmissionLimit::WriteBytes)
         } else {
             (!self.pace_mutation(now, get_write_pressure(), charge)).then_some(AdmissionLimit::WritePressure)
         };
@@ -230,6 +253,7 @@ impl EffectBuffer {
             return None;
         }
         self.get_budget(is_new_mutation).add_charge(charge);
+        self.update_reservations();
         let write_hash = write_hash.filter(|&hash| self.write_hashes.insert(hash));
         Some(Caller {
             connection,
@@ -295,7 +319,7 @@ impl EffectBuffer {
             Charge { amount: result.as_ref().map_or(0, Reply::estimate_read_bytes), ..caller.charge };
         if charge.amount > REQUEST_OVERHEAD_BYTES {
             // Reads that were admitted together can all turn out to be large.
-            if charge.amount > MAX_ORDINARY_REPLY_BYTES && self.response_bytes >= MAX_READ_BYTES {
+            if charge.amount > MAX_ORDINARY_REPLY_BYTES && self.response_bytes >= self.compute_read_limit() {
                 self.rejection_counts[AdmissionLimit::ReadBytes as usize] += 1;
                 result = Err(BUDGET_REJECTION);
             } else {
@@ -319,6 +343,7 @@ impl EffectBuffer {
         self.read_batch.take_due_jobs(self.now, self.request_interval_ms, effects);
         self.response_bytes = 0;
         self.response_charges.drain(..).for_each(|charge| self.read_bytes.release_charge(charge));
+        self.update_reservations();
     }
 
     /// Whether a get may be evaluated before its confirmation.
@@ -405,7 +430,8 @@ pub(crate) mod tests {
     /// Offers mutations that commit at once for one second, and returns how many are admitted from a bucket
     /// that sends 100 per millisecond and from one that sends 0.1.
     fn count_admitted_mutations(write_pressure: f64) -> [usize; 2] {
-        let (mut effect_buffer, mut counts) = (EffectBuffer::new(Duration::MAX), [0; 2]);
+        let (mut effect_buffer, mut counts) =
+            (EffectBuffer::new(Duration::MAX, &MemoryPool::default()), [0; 2]);
         for index in 0..100_000 {
             let (now, bucket_index) = (convert_ms(index / 100), usize::from(index % 1000 == 999));
             let request = ShardRequest::GetOutcome { position: Position::default(), uuid: Uuid::nil() };
@@ -425,7 +451,8 @@ pub(crate) mod tests {
 
     #[test]
     fn admit_a_retry_only_while_its_write_is_in_progress_when_writes_are_stopped() {
-        let (mut effect_buffer, now) = (EffectBuffer::new(Duration::MAX), convert_ms(0));
+        let (mut effect_buffer, now) =
+            (EffectBuffer::new(Duration::MAX, &MemoryPool::default()), convert_ms(0));
         let build_write = |key: &[u8]| {
             let position = Position::new(0, BucketId(1), key);
             let write = WriteRequest {

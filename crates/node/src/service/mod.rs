@@ -81,7 +81,8 @@ impl Service {
                 node.map.get_cluster_version(),
                 state,
             )?;
-            machine.limit_catalog_memory(node.settings.catalog_bytes);
+            let account = node.settings.memory.get_account(zonemeta_memory::MemoryClass::Catalog);
+            machine.limit_catalog_memory(node.settings.catalog_bytes, account);
             if node.is_migrated {
                 machine.mark_migrated();
             }
@@ -95,7 +96,7 @@ impl Service {
                 outcome_retention: node.settings.outcome_retention.max(min_period),
                 garbage_grace_period: node.settings.garbage_grace_period.max(min_period),
                 signing_key: node.derive_signing_key(),
-                memory: node.request_memory.clone(),
+                memory: zonemeta_objects::RequestMemory(node.settings.memory.clone()),
                 log_budget: node.change_log_budget.clone(),
                 lifecycle_pacer: node.lifecycle_pacer.clone(),
             };

@@ -82,7 +82,6 @@ pub(crate) struct NodeContext {
     /// By node, how often `suspensions` was told of a contact. It changes only while `suspensions` is locked.
     pub contact_counts: Mutex<BTreeMap<NodeId, u64>>,
     pub rebuild: Rebuild,
-    pub request_memory: zonemeta_objects::RequestMemory,
     pub change_log_budget: zonemeta_objects::ChangeLogBudget,
     pub lifecycle_pacer: zonemeta_objects::LifecyclePacer,
     pub checkpoints: Arc<CheckpointCounters>,
@@ -158,7 +157,7 @@ impl Worker {
             readiness: Readiness::default(),
             recovery: Default::default(),
             requests: RequestQueue::new(node.settings.round_cost),
-            effect_buffer: EffectBuffer::new(node.settings.slow_request_threshold),
+            effect_buffer: EffectBuffer::new(node.settings.slow_request_threshold, &node.settings.memory),
             node,
             context,
             shards,

@@ -165,6 +165,21 @@ fn refuse_new_bucket_names_beyond_the_memory_of_the_smallest_node() {
     cluster.call_leader(ShardId::CONTROLLER, creation).unwrap();
 }
 
+#[test]
+fn reserve_the_catalog_on_every_node_and_twice_on_the_leader() {
+    let (mut cluster, _) = start_with_cached_bucket();
+    cluster.run_for(6 * SECOND);
+    let leader = cluster.wait_for_leader(ShardId::CONTROLLER);
+    for node_id in NODE_IDS {
+        let account = cluster[node_id].settings.memory.get_account(zonemeta_memory::MemoryClass::Catalog);
+        assert_eq!(
+            account.get_used_bytes(),
+            if node_id == leader { 2 << 10 } else { 1 << 10 },
+            "node {node_id}"
+        );
+    }
+}
+
 /// journal/bugs/catalog-exceeds-memory-limit.md has the cause.
 #[test]
 #[should_panic(expected = "the catalog has outgrown")]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use zonemeta_memory::{MemoryClass, MemoryPool};
 use zonemeta_protocol::{Mutation, Rejection, Reply, ShardRequest, WriteOutcome, WriteRequest};
 use zonemeta_storage::memory::{EngineFaults, MemoryFileSystem};
 
@@ -95,6 +96,35 @@ fn answer_every_write_beyond_memory_budget_and_execute_no_rejected_one() {
     assert_eq!(cluster.get_value(SHARD, &format!("{}", admitted_count - 1)), Some(1));
     assert_eq!(cluster.get_value(SHARD, &format!("{admitted_count}")), None);
     cluster.put_value(SHARD, "key", 1);
+}
+
+#[test]
+fn admit_fewer_writes_and_keep_replicating_while_another_class_holds_the_pool() {
+    let (mut cluster, _) = Cluster::start();
+    let mut reservations = Vec::new();
+    for node_id in NODE_IDS {
+        let pool = MemoryPool::new(38 << 20, 64 << 20);
+        reservations.push(pool.get_account(MemoryClass::HttpConnections).reserve_bytes(64 << 20));
+        cluster[node_id].settings.memory = pool;
+        cluster[node_id].cycle_power();
+    }
+    cluster.wait_for_health();
+    let mut count_commits = || {
+        cluster.run_for(SECOND);
+        let leader = cluster.wait_for_leader(SHARD);
+        let writes =
+            Vec::from_iter((0..1000).map(|index| cluster.submit_put(leader, SHARD, &format!("{index}"), 1)));
+        let first_rejection =
+            writes.iter().position(|&write| is_overloaded(&cluster.wait_for_response(write)));
+        let admitted_count = first_rejection.unwrap_or(writes.len());
+        writes[..admitted_count].iter().for_each(|&write| cluster.wait_for_commit(write));
+        assert_eq!(cluster.get_value(SHARD, &format!("{}", admitted_count - 1)), Some(1));
+        admitted_count
+    };
+    let admitted_count = count_commits();
+    assert!((200..1000).contains(&admitted_count), "{admitted_count} writes were admitted");
+    reservations.clear();
+    assert_eq!(count_commits(), 1000);
 }
 
 #[test]

@@ -58,6 +58,15 @@ pub fn decode_message<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Deco
     bytes.strip_prefix(&TAGGED_PREFIX).map_or_else(|| super::decode(bytes), decode_tagged)
 }
 
+/// Returns the first field of the tagged struct that starts with `prefix`, if that field is `name`.
+pub(crate) fn decode_first_field<T: DeserializeOwned>(prefix: &[u8], name: &str) -> Option<T> {
+    // The header of a map with up to 15 entries has one byte.
+    let mut deserializer =
+        rmp_serde::Deserializer::from_read_ref(prefix.strip_prefix(&TAGGED_PREFIX)?.get(1..)?);
+    <&str>::deserialize(&mut deserializer).ok().filter(|&first_name| first_name == name)?;
+    T::deserialize(&mut deserializer).ok()
+}
+
 #[cold]
 fn encode_tagged_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     let was_tagged = IS_FORMAT_TAGGED.replace(true);

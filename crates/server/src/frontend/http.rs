@@ -24,7 +24,9 @@ use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 use zonemeta_client::Client;
 use zonemeta_http::{Connection, MetadataService, ResponseFuture, StreamHost};
-use zonemeta_transport::accept_stream;
+use zonemeta_memory::MemoryClass;
+use zonemeta_protocol::MonotonicTime;
+use zonemeta_transport::{accept_stream, read_monotonic_clock};
 
 use super::chunked_stream::ChunkedStream;
 use super::{Frontend, RequestWeight, load};
@@ -39,6 +41,8 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Limits the request line and headers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// What an idle connection takes at most.
+const CONNECTION_BYTES: usize = 30 << 10;
 /// Enough for one connection to overload a thread. Its calls then get `retry_later`, and do not wait at the caller.
 const MAX_STREAM_COUNT: u32 = 4096;
 /// The kernel counts in ticks of at most this length, so it can overstate a delay by that much.
@@ -125,6 +129,9 @@ impl Frontend {
         grpc: MetadataService,
     ) {
         let (descriptor, remote_address) = (socket.as_raw_fd(), socket.remote_address);
+        let opened_at = MonotonicTime(
+            read_monotonic_clock().0.saturating_sub(read_queue_delay(descriptor).as_nanos() as u64),
+        );
         let admission = self.admit_connection(
             &self.http_connection_limit,
             socket,
@@ -132,6 +139,8 @@ impl Frontend {
             |stream| stream.identity,
         );
         let Some((stream, _permit)) = admission.await else { return };
+        let _reservation =
+            self.settings.memory.get_account(MemoryClass::HttpConnections).reserve_bytes(CONNECTION_BYTES);
         let caller = self.identify_caller(stream.identity, remote_address.ip()).await;
         let _exit_guard = IS_CLOSING.subscribe();
         // A request that outlives `descriptor` has no caller, so its delay does not matter.
@@ -139,6 +148,7 @@ impl Frontend {
             client,
             remote_address.ip(),
             caller,
+            opened_at,
             move || read_queue_delay(descriptor),
             || load::admit_request(RequestWeight::Http),
         ));

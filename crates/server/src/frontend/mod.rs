@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use zonemeta_client::{Client, ClientConfig};
 use zonemeta_http::{Caller, CredentialDirectory};
+use zonemeta_memory::{MemoryClass, MemoryPool};
 use zonemeta_transport::{Identity, Role, TlsContext, TransportError};
 
 pub(crate) use self::backlog::RequestWeight;
@@ -28,11 +29,10 @@ use crate::monitoring::log_limiter::LogLimiter;
 use crate::monitoring::slow_log::start_slow_call_log;
 use crate::network::connection_limit::{ConnectionLimit, ConnectionPermit};
 use crate::network::listener::{AcceptedSocket, accept_sockets};
-use crate::system::resources::compute_frontend_share;
 
-/// An idle HTTP connection takes up to 30 KiB, so their number follows the memory limit too. At this ratio only HTTP/2,
-/// with many requests per connection, can reach the limit on requests.
-const REQUESTS_PER_HTTP_CONNECTION: usize = 2;
+/// The number of HTTP connections follows the memory limit too. Each has this much of the maximum of requests, which only
+/// HTTP/2 or large bodies can therefore reach.
+const REQUEST_BYTES_PER_HTTP_CONNECTION: usize = 16 << 10;
 /// The listeners share a thread with requests, so one round of its scheduler can take 100 ms.
 const ACCEPT_BATCH_SIZE: u32 = 32;
 
@@ -41,8 +41,7 @@ pub(crate) struct FrontendSettings {
     pub client: ClientConfig,
     pub thread_count: usize,
     pub max_connection_count: usize,
-    /// The memory limit of the whole process.
-    pub memory_limit_bytes: usize,
+    pub memory: MemoryPool,
     pub slow_call_threshold: Duration,
     pub http_requests: Counter,
     pub failed_handshakes: Counter,
@@ -78,14 +77,12 @@ fn follow_credentials(
 
 impl Frontend {
     pub fn start_threads(settings: FrontendSettings) -> anyhow::Result<Arc<Frontend>> {
-        let share_bytes = compute_frontend_share(settings.memory_limit_bytes);
-        zonemeta_http::initialize_budgets(share_bytes);
-        zonemeta_client::initialize_batch_budget(share_bytes);
+        zonemeta_http::initialize_budgets(&settings.memory);
         start_slow_call_log(settings.slow_call_threshold)?;
         let start_thread = |index| {
             let runtime = build_runtime()?;
             let mut config = ClientConfig { cancels_abandoned_operations: true, ..settings.client.clone() };
-            config.core.has_bucket_shares = true;
+            (config.core.has_bucket_shares, config.core.memory) = (true, settings.memory.clone());
             let client = runtime.block_on(async { Client::new(config) })?;
             let (handle, thread_client) = (runtime.handle().clone(), client.clone());
             spawn_thread(format!("frontend-{index}"), move || {
@@ -95,8 +92,8 @@ impl Frontend {
             })?;
             anyhow::Ok(FrontendThread { runtime: handle, client })
         };
-        let max_http_count =
-            zonemeta_http::compute_max_request_count(share_bytes) / REQUESTS_PER_HTTP_CONNECTION;
+        let max_http_count = settings.memory.get_account(MemoryClass::HttpRequests).get_max_bytes()
+            / REQUEST_BYTES_PER_HTTP_CONNECTION;
         let threads: Vec<_> = (0..settings.thread_count).map(start_thread).collect::<Result<_, _>>()?;
         let credentials = follow_credentials(&threads[0].runtime, settings.client.clone())?;
         Ok(Arc::new(Frontend {

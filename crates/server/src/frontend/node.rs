@@ -9,7 +9,6 @@ use zonemeta_client::{Client, ClientConfig};
 use super::{Frontend, FrontendSettings, Monitored};
 use crate::host::ProcessState;
 use crate::proxy::Proxy;
-use crate::system::resources::{build_node_settings, read_memory_limit};
 
 /// Every node is a client of the controller. If it is slow, this limits their handshakes to 200 per second.
 const RECONNECT_DELAY_PER_NODE: Duration = Duration::from_millis(5);
@@ -21,10 +20,10 @@ pub(crate) fn start_node_frontend(
 ) -> anyhow::Result<Client> {
     let frontend = Frontend::start_threads(FrontendSettings {
         client: build_client_config(&process),
-        thread_count: build_node_settings(&process.config).worker_count,
+        thread_count: process.settings.worker_count,
         max_connection_count: process.max_client_count,
-        memory_limit_bytes: read_memory_limit(process.config.memory_mib),
-        slow_call_threshold: build_node_settings(&process.config).slow_request_threshold,
+        memory: process.settings.memory.clone(),
+        slow_call_threshold: process.settings.slow_request_threshold,
         http_requests: process.metrics.http_requests.clone(),
         failed_handshakes: process.metrics.failed_handshakes.clone(),
     })?;

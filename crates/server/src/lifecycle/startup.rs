@@ -56,10 +56,12 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
 
     tracing::info!(node_id = %config.id, %listen_address, %http_address, has_tls, "starting");
     configure_allocator(&config);
+    let settings = build_node_settings(&config);
     let process = Arc::new(ProcessState {
         config,
         tls,
-        metrics: Metrics::new(),
+        metrics: Metrics::new(&settings.memory),
+        settings,
         scheduler: Arc::default(),
         max_client_count: raise_descriptor_limit(),
         log_limiter: LogLimiter::default(),
@@ -92,7 +94,7 @@ fn load_credentials(config: &NodeConfig) -> anyhow::Result<(Option<TlsContext>, 
 
 fn open_and_serve(process: Arc<ProcessState>, sockets: NodeSockets, client: Client) -> anyhow::Result<()> {
     let runtime_directory = RuntimeDirectory::lock(&process.config)?;
-    let mut settings = build_node_settings(&process.config);
+    let mut settings = process.settings.clone();
     settings.cluster_id = process.get_configured_cluster_id();
     if let Some(configured_count) = process.config.worker_count.filter(|&count| count > settings.worker_count)
     {

@@ -11,11 +11,13 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use zonemeta_engine::TieredEngine;
 use zonemeta_liveness::STALL_TIMEOUT;
+use zonemeta_memory::MemoryPool;
 use zonemeta_node::{AdmissionLimit, WorkerStatistics};
 use zonemeta_protocol::{HoldState, LatencyHistogram, MonotonicTime, Rejection, Traffic};
 use zonemeta_transport::read_monotonic_clock;
 
 use crate::frontend::register_http_rejections;
+use crate::monitoring::memory::register_memory_pool;
 
 const HANG_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
 
@@ -120,11 +122,12 @@ pub(crate) fn get_rejection_label(rejection: &Rejection) -> &'static str {
 }
 
 impl Metrics {
-    pub fn new() -> Metrics {
+    pub fn new(memory: &MemoryPool) -> Metrics {
         let mut registry = Registry::with_prefix("zonemeta");
         let log_sync_seconds = Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
         registry.register("log_sync_seconds", "Duration of one log write and sync", log_sync_seconds.clone());
         let rejections = register_metric(&mut registry, "rejections", "Native requests that were not served");
+        register_memory_pool(&mut registry, memory);
         let http_rejections = register_http_rejections(&mut registry);
         let admission_rejections = register_metric(
             &mut registry,

@@ -3,5 +3,6 @@
 pub(crate) mod clock_error;
 pub(crate) mod health;
 pub(crate) mod log_limiter;
+pub(crate) mod memory;
 pub(crate) mod metrics;
 pub(crate) mod slow_log;

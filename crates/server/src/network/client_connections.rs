@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use zonemeta_memory::{ChunkedReservation, MemoryClass, Reservation};
 use zonemeta_node::{AdmissionFilter, ConnectionId, Input};
 use zonemeta_protocol::{
     MAX_CONGESTED_CLIENT_DELAY, MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request, RequestBody,
@@ -22,8 +23,8 @@ use crate::threads::inbox::Inbox;
 
 /// With this many unwritten bytes, a connection's requests are not read and its large replies are rejected.
 const RESPONSE_QUEUE_BYTES: usize = 4 << 20;
-/// With this many in all of a worker's connections, every blocked one has its large replies rejected. With twice as
-/// many, the longest queues are closed.
+/// With this many in all of a worker's connections, or half of what the pool allows, every blocked one has its large
+/// replies rejected. With twice this constant, the longest queues are closed.
 const WORKER_QUEUE_BYTES: usize = 32 << 20;
 /// A commit takes several rounds on two nodes, so a round that follows the lower bound lasts about a millisecond. The
 /// upper bound leaves the worker half of its time, however many connections overload it.
@@ -44,6 +45,7 @@ pub(crate) const OVERLOADED: Rejection = Rejection::Overloaded { retry_after_ms:
 struct ClientState {
     permit: ClientPermit,
     _registration: CallerRegistration,
+    partial_request: Reservation,
     unanswered_count: usize,
     /// The first read since the last write.
     read_at: Option<MonotonicTime>,
@@ -60,6 +62,8 @@ struct ClientState {
 /// A connection's token is its [`ConnectionId`], whose remainder by the worker count is the index of its worker.
 pub(crate) struct ClientConnections {
     sockets: SocketSet<ClientState>,
+    /// Covers the unwritten bytes of `sockets`.
+    response_memory: ChunkedReservation,
     next_token: u64,
     router: Router,
     /// Contains each `write_at` with its token, and superseded ones.
@@ -85,6 +89,9 @@ impl ClientConnections {
     pub fn new(host: Arc<Host>, worker_index: usize) -> ClientConnections {
         ClientConnections {
             sockets: SocketSet::new(host.process.clone(), RESPONSE_QUEUE_BYTES),
+            response_memory: ChunkedReservation::new(
+                host.process.settings.memory.get_account(MemoryClass::NativeResponses),
+            ),
             next_token: worker_index as u64,
             router: Router {
                 worker_index,
@@ -103,7 +110,7 @@ impl ClientConnections {
     }
 
     pub fn add_socket(&mut self, poller: &Poller, socket: FrameSocket, permit: ClientPermit) {
-        let pacer = WritePacer::default();
+        let (pacer, memory) = (WritePacer::default(), &self.router.host.process.settings.memory);
         let state = ClientState {
             _registration: self.router.host.slow_log.register_caller(
                 ConnectionId(self.next_token),
@@ -111,6 +118,7 @@ impl ClientConnections {
                 &permit,
             ),
             permit,
+            partial_request: memory.get_account(MemoryClass::PartialFrames).reserve_bytes(0),
             unanswered_count: 0,
             read_at: None,
             timeout_ms: 0,
@@ -132,6 +140,7 @@ impl ClientConnections {
 
     pub fn sweep_sockets(&mut self, now: MonotonicTime) {
         self.sockets.sweep_sockets(now, |_| Ok(()));
+        self.response_memory.refresh_limit();
     }
 
     /// See [`Response::request_interval_ms`].
@@ -215,6 +224,7 @@ impl ClientConnections {
         while self.sockets.queued_bytes > 2 * WORKER_QUEUE_BYTES {
             self.sockets.close_longest_queue();
         }
+        self.response_memory.set_usage(self.sockets.queued_bytes);
     }
 
     /// Returns when the next write is due.
@@ -234,6 +244,7 @@ impl ClientConnections {
     pub fn queue_batch(&mut self, now: MonotonicTime, batch: &ResponseBatch) {
         let (metrics, max_delay_ms, mut sent_bytes) =
             (self.router.host.get_metrics(), self.router.max_delay_ms, 0);
+        let max_queued_bytes = WORKER_QUEUE_BYTES.min(self.response_memory.get_limit_bytes() / 2);
         let iter_tokens = || batch.iter_frames().map(|(header, _)| header.connection.0);
         iter_tokens().for_each(|token| self.sockets.prefetch_entry(token));
         iter_tokens()
@@ -244,7 +255,7 @@ impl ClientConnections {
             let Entry { socket, state, .. } = &mut **client;
             let mut rejection = Vec::new();
             let is_full = socket.count_queued_bytes() >= RESPONSE_QUEUE_BYTES
-                || (socket.is_write_blocked() && self.sockets.queued_bytes >= WORKER_QUEUE_BYTES);
+                || (socket.is_write_blocked() && self.sockets.queued_bytes >= max_queued_bytes);
             if let Some(id) = header.read_id.filter(|_| is_full) {
                 metrics.count_rejections(&OVERLOADED, 1);
                 encode_frame(&self.router.build_rejection(id, OVERLOADED), &mut rejection);
@@ -317,6 +328,13 @@ impl Router {
                 index if index == self.worker_index => self.accept_request(origin, request, payload.len()),
                 index => self.requests[index].push_frame((origin, request.id), payload),
             }
+        }
+        // The requests of other nodes direct repair and placement, so stalled clients must not displace them.
+        if !state.permit.is_node()
+            && let Some(refused_id) = socket.reserve_partial_request(&mut state.partial_request)?
+        {
+            state.unanswered_count += 1;
+            self.reject_request(connection, refused_id, OVERLOADED);
         }
         let is_coalescing = (has_relay || state.is_coalescing)
             && Duration::from_millis(self.max_delay_ms.into()) >= MAX_CONGESTED_CLIENT_DELAY;

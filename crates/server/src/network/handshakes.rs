@@ -30,12 +30,17 @@ pub(crate) enum NewConnection {
 /// Counts one client connection until it is dropped.
 pub(crate) struct ClientPermit {
     connection_count: Gauge,
-    _share: Option<ConnectionPermit>,
+    share: Option<ConnectionPermit>,
     /// `None` for a node, whose frontend has logged the request with its own caller.
     pub audit: Option<Box<ConnectionAudit>>,
 }
 
 impl ClientPermit {
+    /// Whether the connection has a node's certificate. Without TLS, every connection has a node's role.
+    pub fn is_node(&self) -> bool {
+        self.share.is_none()
+    }
+
     /// Nodes take no share of `limit`: each of their threads has a client.
     fn acquire_permit(
         connection_count: &Gauge,
@@ -44,7 +49,7 @@ impl ClientPermit {
     ) -> Result<ClientPermit, String> {
         let share = (caller.1 != Role::Node).then(|| limit.acquire_permit(caller)).transpose()?;
         connection_count.inc();
-        Ok(ClientPermit { connection_count: connection_count.clone(), _share: share, audit: None })
+        Ok(ClientPermit { connection_count: connection_count.clone(), share, audit: None })
     }
 }
 

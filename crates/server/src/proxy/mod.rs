@@ -13,23 +13,22 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_protocol::{ClusterId, NodeInfo, Operation};
-use zonemeta_transport::{Identity, QueueBudget};
+use zonemeta_transport::Identity;
 
 use crate::frontend::{Frontend, FrontendSettings, Monitored, load, register_http_rejections};
 use crate::lifecycle::process::{build_runtime, install_handlers};
 use crate::monitoring::health::{bind_health_listener, start_health_thread};
 use crate::monitoring::log_limiter::LogLimiter;
+use crate::monitoring::memory::register_memory_pool;
 use crate::monitoring::metrics::encode_registry;
 use crate::network::listener::{bind_listener, resolve_listen_address};
-use crate::system::resources::{raise_descriptor_limit, read_memory_limit};
+use crate::system::resources::{build_proxy_pool, raise_descriptor_limit};
 
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// Long enough to pass over the nodes of a hung zone, and for an election.
 const PING_OPTIONS: Options = Options::with_timeout(Duration::from_secs(2));
 /// Longer than the interval at which the gRPC health service follows readiness.
 const DRAIN_TIME: Duration = Duration::from_secs(2);
-/// The budget of unsent native responses is this fraction of the memory limit. They can take twice as much.
-const RESPONSE_MEMORY_DIVISOR: usize = 16;
 
 pub struct ProxyConfig {
     /// Its credentials must be a proxy's. They also authenticate callers.
@@ -47,7 +46,6 @@ pub(crate) struct Proxy {
     frontend: Arc<Frontend>,
     /// Shared with every client of the process.
     cluster_id: Arc<OnceLock<ClusterId>>,
-    response_budget: Arc<QueueBudget>,
     log_limiter: LogLimiter,
     is_cluster_reachable: AtomicBool,
     /// Whether a shard has answered a native request since the latest ping began.
@@ -128,7 +126,7 @@ impl Proxy {
             client,
             thread_count,
             max_connection_count: raise_descriptor_limit(),
-            memory_limit_bytes: read_memory_limit(None),
+            memory: build_proxy_pool(),
             slow_call_threshold,
             http_requests: Counter::default(),
             failed_handshakes: Counter::default(),
@@ -142,7 +140,6 @@ impl Proxy {
         native_requests: Counter,
     ) -> Arc<Proxy> {
         Arc::new(Proxy {
-            response_budget: QueueBudget::new(frontend.settings.memory_limit_bytes / RESPONSE_MEMORY_DIVISOR),
             frontend,
             cluster_id,
             log_limiter: LogLimiter::default(),
@@ -214,6 +211,7 @@ impl Monitored for Proxy {
             self.frontend.settings.http_requests.clone(),
         );
         register_http_rejections(&mut registry);
+        register_memory_pool(&mut registry, &self.frontend.settings.memory);
         registry.register(
             "shed_requests",
             "Requests rejected for lack of processor time",

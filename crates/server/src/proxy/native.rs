@@ -12,6 +12,7 @@ use zonemeta_client::{
     Client, ForwardedRequest, Forwarder, OperationLabel, Options, PROXY_REFUSAL, ReplySink, find_proxy_error,
 };
 use zonemeta_http::{Caller, Execution, MAX_TIMEOUT_MS, SLOW_CALLS};
+use zonemeta_memory::MemoryClass;
 use zonemeta_protocol::codec::Positional;
 use zonemeta_protocol::{
     EncodedOperation, Error, ErrorCode, Hello, Output, ProxyRouting, Rejection, Reply, Request, RequestBody,
@@ -19,6 +20,7 @@ use zonemeta_protocol::{
 };
 use zonemeta_transport::{
     Connection, FrameReader, FrameSender, Handshake, SendError, TransportError, accept,
+    create_counted_frame_queue,
 };
 
 use super::Proxy;
@@ -133,7 +135,8 @@ impl Proxy {
     ) {
         let caller =
             Arc::new(self.frontend.identify_caller(stream.remote_identity, remote_address.ip()).await);
-        let (responses, writer) = self.response_budget.create_queue(MAX_UNSENT_BYTES);
+        let account = self.frontend.settings.memory.get_account(MemoryClass::NativeResponses);
+        let (responses, writer) = create_counted_frame_queue(MAX_UNSENT_BYTES, account);
         let connection = CallerConnection {
             proxy: self.clone(),
             client,
@@ -163,9 +166,14 @@ impl Proxy {
 
 impl CallerConnection {
     async fn read_requests(&self, mut reader: FrameReader) -> Result<Infallible, TransportError> {
+        let mut reservation =
+            self.proxy.frontend.settings.memory.get_account(MemoryClass::PartialFrames).reserve_bytes(0);
         loop {
             self.responses.sender.wait_for_capacity().await.map_err(|_| TransportError::Closed)?;
-            reader.wait_for_frame().await?;
+            if let Some(refused_id) = reader.wait_for_request(&mut reservation).await? {
+                self.responses.force_response(&build_response(refused_id, Err(OVERLOADED)));
+                continue;
+            }
             let result = self.client.forward_operations(|forwarder| {
                 let mut request_count = 0;
                 while let Some((request, _)) = reader.take_message()? {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use zonemeta_engine::EngineOptions;
+use zonemeta_memory::{MemoryPool, compute_guaranteed_bytes};
 use zonemeta_node::NodeSettings;
 use zonemeta_storage::{FileSystem, OsFileSystem};
 
@@ -20,19 +21,14 @@ const RESERVED_MEMORY_BYTES: usize = 64 << 20;
 const MIN_HUGE_PAGE_MEMORY_BYTES: usize = 1 << 30;
 /// Each worker after the first raises that limit by this, because each thread has pages of its own.
 const HUGE_PAGE_MEMORY_BYTES_PER_WORKER: usize = 256 << 20;
-/// Shares of the remaining memory. At worst five write buffers and twice the retained log exist at once, which
-/// leaves 3/16 for requests and the page cache.
+/// Shares of the remaining memory. At worst five write buffers and twice the retained log exist at once. The pool has
+/// what they and the cache leave.
 const LARGE_MEMORY_DIVISORS: MemoryDivisors = MemoryDivisors { cache: 4, buffer: 16, retained_log: 8 };
-/// Below this much remaining memory, the budgets of requests exceed what those shares leave. They take up to 19/30.
+/// Below this much remaining memory, those shares would leave the pool too little for the maximums of its classes.
 const MIN_LARGE_MEMORY_BYTES: usize = 1728 << 20;
 const SMALL_MEMORY_DIVISORS: MemoryDivisors = MemoryDivisors { cache: 16, buffer: 24, retained_log: 16 };
-/// Overlaps the other shares, which only an overload fills together. It allows 100,000 buckets at 512 MiB.
+/// The catalog's largest part of the remaining memory. It allows 100,000 buckets at 512 MiB.
 const CATALOG_MEMORY_DIVISOR: usize = 2;
-/// The unit of the budgets of read results, replaced rows and directory caches.
-const REQUEST_MEMORY_DIVISOR: usize = 48;
-/// The unit of the budgets of HTTP and gRPC requests. It reaches its maximum at a limit of 1 GiB.
-const FRONTEND_MEMORY_DIVISOR: usize = 15;
-const MAX_FRONTEND_SHARE_BYTES: usize = 64 << 20;
 /// The part of the limit that each worker requires. Its threads, allocator caches, queues and snapshots have fixed
 /// sizes, because each queue must hold the largest frame.
 const MEMORY_BYTES_PER_WORKER: usize = 128 << 20;
@@ -89,8 +85,10 @@ fn compute_worker_count(config: &NodeConfig) -> usize {
     config.worker_count.unwrap_or_else(count_cores).min(max_count)
 }
 
-pub(crate) fn compute_frontend_share(limit_bytes: usize) -> usize {
-    (subtract_reserved_memory(limit_bytes) / FRONTEND_MEMORY_DIVISOR).min(MAX_FRONTEND_SHARE_BYTES)
+/// A proxy has neither an engine nor a log.
+pub(crate) fn build_proxy_pool() -> MemoryPool {
+    let memory_bytes = subtract_reserved_memory(read_memory_limit(None));
+    MemoryPool::new(memory_bytes, memory_bytes)
 }
 
 pub(crate) fn limit_disk_use(settings: &mut NodeSettings, disk_bytes: u64) {
@@ -102,13 +100,27 @@ pub(crate) fn limit_disk_use(settings: &mut NodeSettings, disk_bytes: u64) {
 }
 
 fn limit_memory(settings: &mut NodeSettings, memory_bytes: usize) {
+    // The pool shrinks at that size. More memory must never allow fewer bucket names.
+    let large_pool_bytes = limit_log_memory(&mut settings.clone(), memory_bytes.max(MIN_LARGE_MEMORY_BYTES));
+    let pool_bytes = limit_log_memory(settings, memory_bytes);
+    let lendable_bytes = pool_bytes.min(large_pool_bytes) - compute_guaranteed_bytes(memory_bytes);
+    settings.catalog_bytes = lendable_bytes.min(memory_bytes / CATALOG_MEMORY_DIVISOR);
+    settings.memory = MemoryPool::new(pool_bytes, memory_bytes);
+}
+
+/// Returns what the log and the engine leave for the pool.
+fn limit_log_memory(settings: &mut NodeSettings, memory_bytes: usize) -> usize {
     let divisors = choose_divisors(memory_bytes);
     settings.retained_log_bytes = settings.retained_log_bytes.min(memory_bytes / divisors.retained_log);
-    settings.request_share_bytes = settings.request_share_bytes.min(memory_bytes / REQUEST_MEMORY_DIVISOR);
-    settings.catalog_bytes = memory_bytes / CATALOG_MEMORY_DIVISOR;
-    // The inverse of the write buffer size in `build_engine_options`.
+    // The inverse of `compute_buffer_bytes`.
     let max_checkpoint_bytes = memory_bytes / divisors.buffer * 2 / 3;
     settings.checkpoint_bytes = settings.checkpoint_bytes.min(max_checkpoint_bytes as u64);
+    let engine_bytes = memory_bytes / divisors.cache + 5 * compute_buffer_bytes(settings) as usize;
+    memory_bytes - engine_bytes - 2 * settings.retained_log_bytes
+}
+
+fn compute_buffer_bytes(settings: &NodeSettings) -> u64 {
+    settings.checkpoint_bytes * 3 / 2
 }
 
 pub(crate) fn build_engine_options(
@@ -118,7 +130,7 @@ pub(crate) fn build_engine_options(
 ) -> EngineOptions {
     let memory_bytes = compute_usable_memory(config);
     let default_cache_bytes = memory_bytes / choose_divisors(memory_bytes).cache;
-    let buffer_bytes = settings.checkpoint_bytes * 3 / 2;
+    let buffer_bytes = compute_buffer_bytes(settings);
     EngineOptions {
         cache_bytes: config.cache_mib.map_or(default_cache_bytes, |cache_mib| cache_mib << 20),
         buffer_bytes: buffer_bytes as usize,
@@ -152,7 +164,7 @@ fn subtract_reserved_memory(limit_bytes: usize) -> usize {
 }
 
 /// Returns the lowest of `memory_mib`, the physical memory and the cgroup limits, in bytes.
-pub(crate) fn read_memory_limit(memory_mib: Option<usize>) -> usize {
+fn read_memory_limit(memory_mib: Option<usize>) -> usize {
     let system = rustix::system::sysinfo();
     let physical_bytes = system.totalram as u64 * u64::from(system.mem_unit);
     let memberships = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
@@ -212,56 +224,51 @@ pub(crate) fn lock_directory(parameter: &str, path: &Path) -> anyhow::Result<Fil
 
 #[cfg(test)]
 mod tests {
+    use zonemeta_memory::{MemoryClass, Reservation};
+
     use super::*;
 
-    #[test]
-    fn fit_the_largest_use_of_each_share_in_memory_mib() {
-        for memory_mib in [128, 256, 4096] {
-            let config =
-                NodeConfig::new(zonemeta_protocol::NodeId(1), "data".into(), String::new(), Vec::new());
-            let config = NodeConfig { memory_mib: Some(memory_mib), ..config };
-            let settings = build_node_settings(&config);
-            let options = build_engine_options(&config, &settings, 0);
-            let total_bytes = options.cache_bytes
-                + 5 * options.buffer_bytes
-                + 2 * settings.retained_log_bytes
-                + 8 * settings.request_share_bytes;
-            assert!(total_bytes + RESERVED_MEMORY_BYTES < memory_mib << 20, "memory_mib={memory_mib}");
-        }
-    }
+    const MEMORY_MIBS: [usize; 9] = [128, 256, 512, 1024, 1500, 1791, 1792, 2500, 4096];
 
-    /// Returns the sum of the shares that a batch load fills during an outage, and the catalog's share, each as a
-    /// fraction of the usable memory.
-    fn compute_share_fractions(memory_mib: usize) -> [f64; 2] {
+    fn build_limited_settings(memory_mib: usize) -> (NodeSettings, EngineOptions) {
         let config = NodeConfig::new(zonemeta_protocol::NodeId(1), "data".into(), String::new(), Vec::new());
         let config = NodeConfig { memory_mib: Some(memory_mib), ..config };
         let settings = build_node_settings(&config);
         let options = build_engine_options(&config, &settings, 0);
-        let total_bytes = options.cache_bytes
-            + 5 * options.buffer_bytes
-            + 2 * settings.retained_log_bytes
-            + 8 * settings.request_share_bytes
-            + 7 * compute_frontend_share(read_memory_limit(config.memory_mib));
-        [total_bytes, settings.catalog_bytes]
-            .map(|size_bytes| size_bytes as f64 / compute_usable_memory(&config) as f64)
+        (settings, options)
     }
 
-    /// The excess over 1 comes out of [`RESERVED_MEMORY_BYTES`].
-    const MAX_SHARE_FRACTION: f64 = 1.03;
-
     #[test]
-    fn fit_the_http_budgets_beside_the_other_shares() {
-        for memory_mib in [128, 256, 512, 1024, 1791, 1792, 4096] {
-            let [fraction, _] = compute_share_fractions(memory_mib);
-            assert!(fraction < MAX_SHARE_FRACTION, "the shares take {fraction} at memory_mib={memory_mib}");
+    fn fit_every_class_and_any_catalog_beside_the_engine_and_the_log() {
+        for (memory_mib, has_full_catalog) in
+            MEMORY_MIBS.into_iter().flat_map(|mib| [(mib, false), (mib, true)])
+        {
+            let (settings, options) = build_limited_settings(memory_mib);
+            let fill_class = |&class: &MemoryClass| {
+                let account = settings.memory.get_account(class);
+                account.reserve_bytes(match class {
+                    MemoryClass::Catalog => usize::from(has_full_catalog) * settings.catalog_bytes,
+                    _ => account.get_available_bytes(),
+                })
+            };
+            let reservations = Vec::from_iter(MemoryClass::ALL.iter().map(fill_class));
+            let total_bytes = RESERVED_MEMORY_BYTES
+                + options.cache_bytes
+                + 5 * options.buffer_bytes
+                + 2 * settings.retained_log_bytes
+                + reservations.iter().map(Reservation::get_size_bytes).sum::<usize>();
+            assert!(
+                total_bytes <= memory_mib << 20,
+                "the shares take {total_bytes} bytes at memory_mib={memory_mib}"
+            );
         }
     }
 
     #[test]
-    #[should_panic(expected = "the catalog overlaps the other shares")]
-    fn known_issue_exceed_memory_with_full_catalog_and_overload() {
-        let fraction: f64 = compute_share_fractions(256).iter().sum();
-        assert!(fraction < MAX_SHARE_FRACTION, "the catalog overlaps the other shares: they take {fraction}");
+    fn never_allow_a_smaller_catalog_with_more_memory() {
+        let catalog_mibs =
+            MEMORY_MIBS.map(|memory_mib| build_limited_settings(memory_mib).0.catalog_bytes >> 20);
+        assert_eq!(catalog_mibs, [32, 96, 224, 480, 480, 480, 480, 931, 2016]);
     }
 
     #[test]

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use zonemeta_controller::{CatalogCache, compute_max_name_count};
+use zonemeta_controller::{COPY_BYTES_PER_NAME, CatalogCache, compute_max_name_count};
+use zonemeta_memory::{MemoryClass, Reservation};
 use zonemeta_protocol::{CatalogEntry, ControlRequest, MonotonicTime, NodeId, Operation, RequestBody};
 
 pub(crate) use self::sync::HeldQuery;
@@ -29,6 +30,7 @@ pub(crate) struct CatalogCopy {
     write_at: MonotonicTime,
     is_writing: Arc<AtomicBool>,
     exceeds_limit: bool,
+    reservation: Option<Reservation>,
 }
 
 impl CatalogCopy {
@@ -46,6 +48,9 @@ impl CatalogCopy {
     /// Call with each measurement. Below half of the limit, an idle cluster sends nothing.
     pub fn report_limit(&mut self, worker: &mut WorkerHandle) {
         let name_count = self.cache.get_name_count();
+        let account = worker.node.settings.memory.get_account(MemoryClass::Catalog);
+        let reservation = self.reservation.get_or_insert_with(|| account.reserve_bytes(0));
+        reservation.set_size(name_count * COPY_BYTES_PER_NAME);
         let max_name_count = compute_max_name_count(worker.node.settings.catalog_bytes);
         if name_count > max_name_count && !std::mem::replace(&mut self.exceeds_limit, true) {
             tracing::warn!(
