@@ -37,7 +37,16 @@ It can also remove only its highest ordinal. One per node takes `node-N/` of `ad
 
 The first test moved node 1 to a new address, waited for `/health`, and killed node 2. In 2 of 5 runs every shard then waited for node 2, with nodes 1 and 3 at 200.
 The likely sequence: node 2 resolved the new address first, and passed on the state that node 3 had delegated, so node 1 was ready. Node 3 had not yet revoked its suspension of the link, and node 2 was its only arbiter.
-That is a listed wait, and loses nothing. But a DNS cache of 30 s makes the window long enough for a drain of hosts to hit it, so the readiness probe starts after 40 s.
-The test now ends with `admin verify`.
+That is a listed wait, and loses nothing. But a DNS cache of 30 s makes the window long enough for a drain of hosts to hit it.
 
-Making `/health` wait for every link would keep a node unready beside any dead peer, and so during a zone's outage.
+| Option | Verdict |
+|---|---|
+| The readiness probe starts after 40 s | The first remedy. It delays every restart, and does nothing outside Kubernetes |
+| `/health` waits for every link | A node would stay unready beside any dead peer, and so during a zone's outage |
+| Peers send heartbeats to the source address of those that they receive | Not built. It bypasses the registry, which decides between two processes of one node |
+| **`/health` waits for each peer that has completed a handshake** | Chosen (`liveness/first_contacts.rs`). The moved node's own dials succeed at once, so they tell a peer with a stale address from a dead one |
+
+The wait ends 0.5 s after the peer's first heartbeat, which leaves time for its revocation. That is a margin, because no message reports the revocation to the moved node.
+It applies only before the first readiness and for 60 s, so blocked heartbeats cannot keep a node unready for ever. The simulator models neither handshakes between nodes nor names, and does not run this rule.
+
+The test now keeps node 3's hosts file stale for 8 s, requires 503 meanwhile, and kills node 2 as soon as node 1 is ready. It fails without the rule, and passed 10 of 10 runs with it.

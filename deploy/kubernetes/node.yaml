@@ -67,8 +67,6 @@ spec:
             failureThreshold: 6
           readinessProbe:
             httpGet: {path: /health, port: health}
-            # A node is ready once one peer has its new address. The others follow within the DNS cache's 30 s.
-            initialDelaySeconds: 40
             periodSeconds: 2
             timeoutSeconds: 2
           # The node derives its worker count and its caches from the limits.

@@ -37,22 +37,32 @@ class NetworkNamespace:
 
 
 class PodNetwork(NetworkNamespace):
-    """A bridge in its own namespace, from which the probes come. A hosts file stands in for the cluster's DNS."""
+    """A bridge in its own namespace, from which the probes come. A hosts file per pod stands in for DNS."""
 
     def __init__(self, directory: Path, cleanup: ExitStack) -> None:
         super().__init__(cleanup)
         self.directory, self.cleanup, self.pod_count = directory, cleanup, 0
         self.addresses: dict[str, str] = {}
+        self.hosts_paths: set[Path] = set()
         self.configure_links("link add pods type bridge", "address add 10.0.0.254/24 dev pods", "link set pods up")
 
-    def attach_pod(self, host_name: str) -> tuple[NetworkNamespace, str]:
+    def attach_pod(self, host_name: str, hosts_path: Path) -> tuple[NetworkNamespace, str]:
         namespace, self.pod_count = NetworkNamespace(self.cleanup), self.pod_count + 1
         link, address = f"pod{self.pod_count}", f"10.0.0.{self.pod_count}"
         self.configure_links(f"link add {link} master pods up type veth peer eth0 netns {namespace.pid}")
         namespace.configure_links(f"address add {address}/24 dev eth0", "link set eth0 up", "link set lo up")
         self.addresses[host_name] = address
-        (self.directory / "hosts").write_text("".join(f"{ip} {name}\n" for name, ip in self.addresses.items()))
+        self.update_hosts(hosts_path)
         return namespace, address
+
+    def freeze_hosts(self, hosts_path: Path) -> None:
+        """Keeps the addresses in `hosts_path`, as a DNS cache does, until it is passed to `update_hosts`."""
+        self.hosts_paths.remove(hosts_path)
+
+    def update_hosts(self, hosts_path: Path) -> None:
+        self.hosts_paths.add(hosts_path)
+        for path in self.hosts_paths:
+            path.write_text("".join(f"{ip} {name}\n" for name, ip in self.addresses.items()))
 
 
 class Pod:
@@ -60,8 +70,9 @@ class Pod:
 
     def __init__(self, network: PodNetwork, host_name: str, spec: dict[str, Any], sources: dict[str, Path]) -> None:
         self.network, self.spec, [self.container] = network, spec, spec["containers"]
-        self.namespace, self.address = network.attach_pod(host_name)
         self.directory = Path(tempfile.mkdtemp(dir=network.directory))
+        self.hosts_path = self.directory / "hosts"
+        self.namespace, self.address = network.attach_pod(host_name, self.hosts_path)
         self.volumes = sources | {volume["name"]: self._create_volume(volume, sources) for volume in spec["volumes"]}
         for mount in self.container["volumeMounts"]:
             os.chown(self.volumes[mount["name"]], 0, spec["securityContext"]["fsGroup"])
@@ -88,7 +99,7 @@ class Pod:
         mounts = [(Path(path), path, "ro") for path in [*libraries, "/dev/null", "/dev/urandom"]]
         mounts += [
             (binary, f"{BINARY_DIRECTORY}zonemeta", "ro"),
-            (self.network.directory / "hosts", "/etc/hosts", "ro"),
+            (self.hosts_path, "/etc/hosts", "ro"),
         ]
         mounts += [(self.directory / "boot_id", "/proc/sys/kernel/random/boot_id", "ro")]
         for mount in self.container["volumeMounts"]:

@@ -5,6 +5,7 @@ import shutil
 import signal
 import string
 import subprocess
+import time
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -94,10 +95,21 @@ def test_keep_the_boot_marker_only_across_the_restart_of_a_container(network: Po
     assert not restart_container(nodes[0])
     # The new pod has another address. With the same boot ID, only its volume decides.
     assert nodes[0].stop_container(signal.SIGTERM) == 0
+    network.freeze_hosts(nodes[2].hosts_path)
     moved_pod = create_node_pod(1)
     shutil.copy(nodes[0].directory / "boot_id", moved_pod.directory)
-    assert not restart_container(moved_pod)
+    moved_pod.start_container()
+    # Node 2 has the new address within 4 s, and node 3 does not.
+    for _ in range(16):
+        time.sleep(0.5)
+        assert moved_pod.run_probe("readinessProbe") == 503
+    network.update_hosts(nodes[2].hosts_path)
+    wait_until_ready(moved_pod)
+    assert '"has_boot_marker":true' not in moved_pod.read_log()
 
+    nodes[1].stop_container(signal.SIGKILL)
+    admin.run_command(*proxy_command, "put", "photos", "dog", "--size=1", "--checksum=9f86", "--location=4:a1b3")
+    restart_container(nodes[1])
     admin.run_command("zonemeta", "admin", "verify")
     assert "9f86" in admin.run_command(*proxy_command, "get", "photos", "cat")
     assert proxy.stop_container(signal.SIGTERM) == 0

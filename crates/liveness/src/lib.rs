@@ -11,6 +11,7 @@
 //!   that position learns so before anyone accepts a message from it.
 
 mod disk_health;
+mod first_contacts;
 mod heartbeat;
 mod leader_shedding;
 mod network_health;
@@ -24,6 +25,7 @@ mod witness;
 
 use std::time::Duration;
 
+pub use first_contacts::FirstContacts;
 pub use heartbeat::*;
 pub use leader_shedding::ProcessorCondition;
 pub use probe::*;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
-use zonemeta_liveness::{Incarnation, LivenessView};
+use zonemeta_liveness::{FirstContacts, Incarnation, LivenessView};
 use zonemeta_node::{Input, MAX_PEER_FRAME_BYTES, PeerFrame};
 use zonemeta_protocol::{MonotonicTime, NodeId, codec};
 use zonemeta_transport::{
@@ -65,6 +65,7 @@ pub(crate) struct PeerConnections {
     worker_index: usize,
     handshakes: Handle,
     view: Arc<LivenessView>,
+    first_contacts: FirstContacts,
     sockets: SocketSet<PeerState>,
     next_token: u64,
     routes: FxHashMap<NodeId, Route>,
@@ -83,6 +84,7 @@ impl PeerConnections {
             worker_index,
             handshakes,
             view: Arc::default(),
+            first_contacts: FirstContacts::default(),
             next_token: FIRST_PEER_TOKEN,
             routes: FxHashMap::default(),
             unwritten_tokens: Vec::new(),
@@ -123,6 +125,14 @@ impl PeerConnections {
             }
         }
         self.view = view;
+    }
+
+    /// See [`FirstContacts::confirm_readiness`]. A joining process sends no heartbeats yet.
+    pub fn confirm_readiness(&mut self, now: MonotonicTime, is_ready: bool) -> bool {
+        self.first_contacts.confirm_readiness(now, &self.view, is_ready, |peer_id| {
+            let peer = self.routes.get(&peer_id).and_then(|route| self.sockets.entries.get(&route.token?));
+            peer.is_some_and(|peer| peer.socket.remote_hello.cluster_id.is_some())
+        })
     }
 
     pub fn finish_dial(&mut self, peer_id: NodeId) {

@@ -139,7 +139,10 @@ impl WorkerDriver {
                 // The queue is full only while the liveness thread is stalled; later reports supersede this one.
                 _ = self.services.reports.try_send(report);
                 let metrics = self.services.host.get_metrics();
-                metrics.record_worker(worker_index, self.worker.get_statistics());
+                let mut statistics = self.worker.get_statistics();
+                statistics.is_ready =
+                    self.event_loop.peers.confirm_readiness(read_monotonic_clock(), statistics.is_ready);
+                metrics.record_worker(worker_index, statistics);
                 if worker_index == zonemeta_node::DUTY_WORKER_INDEX {
                     self.worker.set_node_traffic(metrics.get_traffic());
                     self.services.host.slow_log.answer_name_query(&self.worker);
