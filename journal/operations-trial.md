@@ -11,10 +11,10 @@ The limits, revocation and zone-loss trials ran on `5320919e` and on a build fro
 | Finding | Action |
 |---|---|
 | The page said that one denied request fails its whole batch. The native and Go clients send each request by itself, so `zonemeta call batch_put_objects` committed the put in the tenant's own bucket | The page states both rules. A batch is not atomic anyway, and the native protocol has no batch to authorize |
-| The page recommends named administrators, but without the controller's quorum their `status` and `admin recover` fail with "is overloaded" | Both pages say to keep the role's certificate. The message remains: a native refusal carries no text |
+| The page recommends named administrators, but without the controller's quorum their `status` and `admin recover` fail with "is overloaded" | Both pages say to keep the role's certificate. A native refusal carries no text, so the client's message now lists its three causes |
 | A unary error of the Go client had its code twice, and `errors.Is` had no target for a revoked credential | Fixed, with a test |
 | The container page had no way to issue a credential | Added. The command also works with a directory that has only `ca/` |
-| When a proxy's role is the lower one, the denial calls it "the certificate's role" | Not changed |
+| When a proxy's role is the lower one, the denial calls it "the certificate's role" | It now says "the proxy's role" |
 
 ## Limits
 

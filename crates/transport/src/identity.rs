@@ -63,17 +63,17 @@ impl Role {
         }
     }
 
-    /// Fails with [`ErrorCode::PermissionDenied`].
-    pub fn authorize_operation(self, operation: &Operation) -> Result<(), Error> {
-        self.authorize_access(operation.get_access())
+    /// Fails with [`ErrorCode::PermissionDenied`]. The message names `holder` as what has this role.
+    pub fn authorize_operation(self, holder: &str, operation: &Operation) -> Result<(), Error> {
+        self.authorize_access(holder, operation.get_access())
     }
 
     /// Fails with [`ErrorCode::PermissionDenied`].
     pub fn authorize_request(self, body: &RequestBody) -> Result<(), Error> {
-        self.authorize_access(body.get_access())
+        self.authorize_access("certificate", body.get_access())
     }
 
-    fn authorize_access(self, access: Access) -> Result<(), Error> {
+    fn authorize_access(self, holder: &str, access: Access) -> Result<(), Error> {
         let required_role = match access {
             Access::Read => Role::ReadOnly,
             Access::Write => Role::ReadWrite,
@@ -83,7 +83,7 @@ impl Role {
         if self >= required_role {
             return Ok(());
         }
-        let message = format!("the certificate's role is {self}; this request requires {required_role}");
+        let message = format!("the {holder}'s role is {self}; this request requires {required_role}");
         Err(Error::new(ErrorCode::PermissionDenied, message))
     }
 }

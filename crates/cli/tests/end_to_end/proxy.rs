@@ -245,10 +245,12 @@ fn give_caller_the_lower_of_its_own_role_and_that_of_proxy() {
 
     run_cli(&proxy.address, "read-write", "delete photos key").expect_success();
     run_cli(&proxy.address, "read-only", "list photos").expect_success();
-    for (credentials, line) in [("read-only", "delete photos key"), ("administrator", "bucket create videos")]
-    {
+    for (credentials, line, expected_text) in [
+        ("read-only", "delete photos key", "permission_denied: the certificate's role is read-only"),
+        ("administrator", "bucket create videos", "permission_denied: the proxy's role is read-write"),
+    ] {
         let output = run_cli(&proxy.address, credentials, line);
-        assert!(output.stderr.contains("permission_denied"), "{output:?}");
+        assert!(output.stderr.contains(expected_text), "{output:?}");
     }
     // The deletion of a missing bucket needs only a read from the nodes, which the proxy's role permits.
     run_cli(&proxy.address, "administrator", "bucket delete videos").expect_failure(7, "permission_denied");

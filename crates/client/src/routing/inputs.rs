@@ -291,10 +291,15 @@ impl Router {
     fn handle_overload(&mut self, copy: RequestCopy, retry_after_ms: u32) {
         self.finish_search(self.calls[copy.call].route_key);
         let now = self.get_time();
-        let mut message = format!("{} is overloaded", self.peers[copy.peer].describe_address());
-        if self.calls[copy.call].request.find_catalog_query().is_some() {
-            message += ", or does not reach the controller";
-        }
+        let is_refusal = self.is_proxied() && (Rejection::Overloaded { retry_after_ms }) == PROXY_REFUSAL;
+        let reason = if is_refusal {
+            "is stopping, reaches no shard, or cannot confirm a named credential without the controller"
+        } else if self.calls[copy.call].request.find_catalog_query().is_some() {
+            "is overloaded, or does not reach the controller"
+        } else {
+            "is overloaded"
+        };
+        let message = format!("{} {reason}", self.peers[copy.peer].describe_address());
         let error = build_retry_later(message, Some(retry_after_ms));
         let mut call = &mut self.calls[copy.call];
         if call.is_repeated_by_owner {
@@ -303,7 +308,7 @@ impl Router {
                 .finish_call_with(copy.call, |request| Err(Failure::Overloaded(error, request.into())));
         }
         let hint = Duration::from_millis(retry_after_ms.into());
-        if self.peers.are_proxies && (Rejection::Overloaded { retry_after_ms }) == PROXY_REFUSAL {
+        if is_refusal {
             call.reserve_retry_token(&mut self.core_context.budget);
         } else if call.can_fail_at_once() {
             let has_time = now + hint < call.deadline;

@@ -49,6 +49,21 @@ fn return_to_restarted_proxy_when_other_one_refuses() {
 }
 
 #[test]
+fn distinguish_refusal_from_overload_in_error_message() {
+    for (rejection, expected_text) in
+        [(PROXY_REFUSAL, "without the controller"), (OVERLOADED, "is overloaded")]
+    {
+        let mut harness = connect_proxies(1);
+        harness.submit(build_get());
+        while let Some(sent) = harness.wait_for_request() {
+            harness.answer(&sent, Err(rejection.clone()));
+        }
+        let error = harness.take_error();
+        assert!(error.code == ErrorCode::RetryLater && error.message.ends_with(expected_text), "{error:?}");
+    }
+}
+
+#[test]
 fn pass_over_hung_proxies_after_all_have_restarted() {
     for healthy_proxy in 1..=3 {
         let mut harness = connect_proxies(3);

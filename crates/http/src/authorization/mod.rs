@@ -25,8 +25,8 @@ pub struct Caller {
     identity: Option<Identity>,
     /// `None` if the caller is this process.
     pub(crate) address: Option<IpAddr>,
-    /// For a named credential, the highest role that the server passes on.
-    role: Role,
+    /// The highest role that the server passes on. Only a proxy's denies anything.
+    max_role: Role,
     credential: Option<(CredentialName, Arc<CredentialDirectory>)>,
 }
 
@@ -42,7 +42,7 @@ pub enum Execution {
 impl Caller {
     /// For a process whose own certificate the servers check.
     pub const LOCAL: Caller =
-        Caller { identity: None, address: None, role: Role::Administrator, credential: None };
+        Caller { identity: None, address: None, max_role: Role::Node, credential: None };
 
     /// `max_role` is that of this process. The nodes enforce it only on the requests that an operation gets to send.
     pub async fn from_identity(
@@ -51,17 +51,12 @@ impl Caller {
         max_role: Role,
         directory: &Arc<CredentialDirectory>,
     ) -> Caller {
-        let Some(Identity::Named(name)) = identity else {
-            let role = Role::from_identity(identity).min(max_role);
-            return Caller { identity, address: Some(address), role, credential: None };
-        };
-        directory.prepare_credential(&name).await;
-        Caller {
-            identity,
-            address: Some(address),
-            role: max_role,
-            credential: Some((name, directory.clone())),
+        let mut caller = Caller { identity, address: Some(address), max_role, credential: None };
+        if let Some(Identity::Named(name)) = identity {
+            directory.prepare_credential(&name).await;
+            caller.credential = Some((name, directory.clone()));
         }
+        caller
     }
 
     /// The callers of one address and this role share their limits.
@@ -80,7 +75,9 @@ impl Caller {
     #[inline]
     pub fn authorize_operation(&self, operation: &Operation) -> Result<Execution, Error> {
         let execution = match self.find_grant()? {
-            None => self.role.authorize_operation(operation).map(|()| Execution::Direct)?,
+            None => self
+                .authorize_role("certificate", self.get_certificate_role(), operation)
+                .map(|()| Execution::Direct)?,
             Some(grant) => self.authorize_scope(&grant, operation)?,
         };
         if let Some(address) = self.address
@@ -91,8 +88,14 @@ impl Caller {
         Ok(execution)
     }
 
+    /// `holder` is what gives the caller `role`.
+    fn authorize_role(&self, holder: &str, role: Role, operation: &Operation) -> Result<(), Error> {
+        let (holder, role) = if self.max_role < role { ("proxy", self.max_role) } else { (holder, role) };
+        role.authorize_operation(holder, operation)
+    }
+
     fn authorize_scope(&self, grant: &Grant, operation: &Operation) -> Result<Execution, Error> {
-        Role::from(grant.role).min(self.role).authorize_operation(operation)?;
+        self.authorize_role("credential", grant.role.into(), operation)?;
         if grant.has_all_buckets {
             // It can wait for a minute, during which the credential may be revoked.
             let is_waiting = matches!(operation, Operation::ReadChanges(_));
