@@ -49,4 +49,4 @@ That is a listed wait, and loses nothing. But a DNS cache of 30 s makes the wind
 The wait ends 0.5 s after the peer's first heartbeat, which leaves time for its revocation. That is a margin, because no message reports the revocation to the moved node.
 It applies only before the first readiness and for 60 s, so blocked heartbeats cannot keep a node unready for ever. The simulator models neither handshakes between nodes nor names, and does not run this rule.
 
-The test now keeps node 3's hosts file stale for 8 s, requires 503 meanwhile, and kills node 2 as soon as node 1 is ready. It fails without the rule, and passed 10 of 10 runs with it.
+The test now keeps node 3's hosts file stale for 8 s, requires 503 meanwhile, and kills node 2 as soon as node 1 is ready. Without the rule, node 1 was ready early in 4 of 6 runs, and each time a put then failed after the kill. With it, the test passed 10 of 10 runs.
