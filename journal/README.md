@@ -68,6 +68,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Partitioning and initial placement](partitioning.md)
 - [The peak through a zone's loss, on separate machines](peak-on-separate-machines.md)
 - [Congested regions](congested-regions.md)
+- [The node's duties leave the worker](node-duties.md)
 - [One verdict on a node's health](one-health-verdict.md)
 - [The planner](planner.md)
 - [Promise check](promise-check.md)
@@ -83,6 +84,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [One memory pool](memory-pool.md)
 - [Reads that miss every cache](resumable-reads.md)
 - [The grace period and the outcome retention as cluster settings](retention-periods.md)
+- [One interface for rollback protection](rollback-protection-interface.md)
 - [The roofline of zone-loss capacity](roofline.md)
 - [PutBucketVersioning in the S3 gateway](s3-gateway.md)
 - [Surviving a zone's loss while a node is down](same-zone-standbys.md)

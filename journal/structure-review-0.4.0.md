@@ -2,13 +2,13 @@
 
 **Problem.** A review of 0.3.0 proposed one mechanism for each of several purposes, and expected that to end 13 known issues. Three of its changes exist:
 [dropping version 5](dropping-version-5.md), [bucket descriptors](bucket-descriptors.md) and [the operation table](operation-table.md). Before the release, a model that wrote none of the
-code looked for the others in `5320919e`, by reading and by text counts. **None of them is built.** It found no record of an attempt, so no measurement speaks against them.
+code looked for the others in `5320919e`, by reading and by text counts. None of them was built then. It found no record of an attempt, so no measurement speaks against them.
 
 | Proposal | What exists | Known issues that remain |
 |---|---|---|
 | One verdict on a peer's health, with its start time | **Built since:** [`NodeHealth`](one-health-verdict.md) has the only `is_down`, and dates each failure for every leader. Heartbeats and load reports remain its two sources | None. A new leader restarted a lossy voter's downtime; [that is fixed](bugs/lossy-voter-gets-no-standbys.md) by the field `heavy_loss_since` and by a shorter delay for an unknown start |
 | Typed states for a replica's data and a follower's progress | **Built since:** [`DataState` and `FollowerState`](typed-states.md), each with its transitions and invariants in one module. "Current" means only "not rolled back" | None was expected to end |
-| Node-wide duties outside `Worker`; one interface for rollback protection | 21 lines test for worker 0, against 17 in 0.3.0. `Worker` has methods in 30 files and `Replica` in 35, against 26 and 32. Rollback checks, suspensions, witnesses and the new boot marker are separate types | None was expected to end |
+| Node-wide duties outside `Worker`; one interface for rollback protection | **Built since:** [`NodeDuties`](node-duties.md), which one worker holds, and [`RollbackProtection`](rollback-protection-interface.md). `Worker` has methods in 26 files instead of 30 | None was expected to end |
 | One memory pool with reservations | **Built after the review:** [the pool](memory-pool.md) replaces the budgets of `objects`, `http`, `client` and `transport`, and also counts admitted requests and the catalog | The two that it was expected to end are gone, and so are incomplete native frames. [Incomplete HTTP requests](bugs/small-requests-exceed-memory-limit.md) remain |
 | One client peer per IP address | [Built](client-peers.md) after this review. The rotation among a name's addresses is removed | None |
 

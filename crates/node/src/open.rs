@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use zonemeta_liveness::{Liveness, Suspensions};
+use zonemeta_liveness::Liveness;
 use zonemeta_replication::{
-    BootMarker, LogReplay, RangeClaims, ReplicaContext, ReplicaTombstones, RollbackChecks, ShardsUnderCheck,
-    SpaceLimits, Standbys, create_initial_replicas, has_replicas,
+    BootMarker, LogReplay, RangeClaims, ReplicaContext, ReplicaTombstones, RollbackProtection, SpaceLimits,
+    Standbys, StartParameters, create_initial_replicas, has_replicas,
 };
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
 
@@ -17,7 +17,7 @@ use crate::disk::{DRAIN_MARKER_NAME, InitialCluster};
 use crate::format_migration;
 use crate::join::verify_zone;
 use crate::worker::{NodeContext, NodeFences, Rebuild};
-use crate::{Disk, Joiner, LogWriter, NodeSettings, SharedMap, Worker, WorkerAssignment};
+use crate::{DUTY_WORKER_INDEX, Disk, Joiner, LogWriter, NodeSettings, SharedMap, Worker, WorkerAssignment};
 
 /// Opens the engine in a directory, and creates it if the directory is empty.
 pub type OpenEngine<'a> = &'a dyn Fn(&Path) -> StorageResult<Arc<dyn Engine>>;
@@ -117,10 +117,8 @@ fn load_node(
     replay.replay_splits(create_context(Arc::default(), 0))?;
     let claims = Arc::new(RangeClaims::load(&*engine)?);
     let (peers, tombstones) = (replay.take_witnesses(), Arc::new(ReplicaTombstones::load(&*engine)?));
-    let stored_suspensions = std::mem::take(&mut replay.suspensions);
-    let shards_under_check = Arc::new(ShardsUnderCheck::new(std::mem::take(&mut replay.complete_voters)));
+    let records = std::mem::take(&mut replay.protection);
     let fences = Arc::new(std::mem::take(&mut replay.fences));
-    let coverage = Arc::new(std::mem::take(&mut replay.coverage));
     let assignment = Arc::new(WorkerAssignment::balance_shards(&map.get_map(), node_id, worker_count));
     let mut replicas: Vec<Vec<_>> = (0..worker_count).map(|_| Vec::new()).collect();
     let mut standbys: Vec<Standbys> = (0..worker_count).map(|_| Standbys::default()).collect();
@@ -133,12 +131,24 @@ fn load_node(
 
     format_migration::handle_past_downgrade(&disk, || claims.discard_old_rows(&*engine))?;
     let nonce = rng.random();
-    marker.prepare_start(&disk.identity.history, position.sequence, nonce, |(shard_id, replica_id)| {
-        replicas.iter().flatten().any(|replica| replica.get_key() == (shard_id, replica_id))
-            || standbys.iter().any(|standbys| standbys.has_standby(shard_id, replica_id))
-    });
-    let incarnation = disk.record_start(nonce, position.sequence)?;
-    marker.complete_start(&disk.identity.history);
+    let parameters = StartParameters {
+        node_id,
+        worker_count,
+        recorder_index: DUTY_WORKER_INDEX,
+        records,
+        marker: marker.clone(),
+        history: disk.identity.history.clone(),
+        log_sequence: position.sequence,
+        nonce,
+        has_replica: &|(shard_id, replica_id)| {
+            replicas.iter().flatten().any(|replica| replica.get_key() == (shard_id, replica_id))
+                || standbys.iter().any(|standbys| standbys.has_standby(shard_id, replica_id))
+        },
+    };
+    let protections = RollbackProtection::start(parameters, || {
+        disk.record_start(nonce, position.sequence)?;
+        Ok(disk.identity.history.clone())
+    })?;
     let liveness = Liveness::new(
         initial_cluster.map.cluster_id,
         node_id,
@@ -146,8 +156,6 @@ fn load_node(
         peers,
         worker_count,
     );
-    let suspensions = Suspensions::new(node_id, incarnation.nonce, settings.worker_count, stored_suspensions);
-    let suspension_view = suspensions.build_view();
     let node = Arc::new(NodeContext {
         settings: settings.clone(),
         initial_cluster,
@@ -158,9 +166,6 @@ fn load_node(
         fences: NodeFences::new(fences.clone(), worker_count).into(),
         recovered_shards: Default::default(),
         disk: disk.clone(),
-        incarnation,
-        suspensions: suspensions.into(),
-        contact_counts: Default::default(),
         checkpoints: Arc::default(),
         retained_sequences: (0..worker_count).map(|_| 0.into()).collect(),
         rebuild: Rebuild::load_state(&disk, !claims.list_starts().is_empty(), worker_count)?,
@@ -169,7 +174,7 @@ fn load_node(
     });
     let is_drained = disk.has_marker(DRAIN_MARKER_NAME)?;
     let space_limits = Arc::<SpaceLimits>::default();
-    let create_worker = |(index, (replicas, standbys))| {
+    let create_worker = |(index, ((replicas, standbys), (protection, checks)))| {
         let mut context = create_context(liveness.get_view(), rng.random());
         context.is_drained = is_drained;
         context.claims = claims.clone();
@@ -177,16 +182,11 @@ fn load_node(
         context.space_limits = space_limits.clone();
         Standbys::claim_archives(&standbys, &context);
         context.tombstones = tombstones.clone();
-        context.rollback = RollbackChecks::new(
-            incarnation.nonce,
-            suspension_view.clone(),
-            marker.clone(),
-            shards_under_check.clone(),
-            coverage.clone(),
-        );
-        Worker::new(index, node.clone(), context, position, replicas, standbys)
+        context.rollback = checks;
+        Worker::new(index, node.clone(), context, position, replicas, standbys, protection)
     };
-    let workers = replicas.into_iter().zip(standbys).enumerate().map(create_worker).collect();
+    let workers =
+        replicas.into_iter().zip(standbys).zip(protections).enumerate().map(create_worker).collect();
     Ok(Node {
         map,
         liveness,

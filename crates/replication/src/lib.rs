@@ -52,7 +52,8 @@ pub use repair::RepairPacer;
 pub use replica::{ChildReplica, ConfirmationRound, JobOutput, LeaderHint, Replica, RoundStatus};
 pub use replica_rows::{create_initial_replicas, has_replicas};
 pub use rollback::{
-    BootMarker, CoveredReplicas, MarkerUpdate, RollbackChecks, ShardChecks, ShardsUnderCheck,
+    BootMarker, ProtectionRecords, ReplicaIterator, RollbackChecks, RollbackProtection, ShardChecks,
+    StartParameters, WorkerReplicas,
 };
 pub use space_limits::SpaceLimits;
 pub use standby::{Standby, Standbys};

@@ -1,25 +1,23 @@
 //! Rebuilds replicas from the shared log and the engine.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use zonemeta_liveness::{StoredSuspensions, WitnessList};
+use zonemeta_liveness::WitnessList;
 use zonemeta_protocol::{NodeId, ShardId, codec};
 use zonemeta_storage::{Engine, StorageError, StorageResult, WriteBatchBuilder};
 
 use crate::archive::{self, EntryArchive};
 use crate::change_history::{ChangeHistory, RowState};
 use crate::command::Command;
-use crate::log_record::{
-    ArchivedHeader, CompleteVoter, EntryId, LogChange, LogRecord, ReplicaRecord, VoteState,
-};
+use crate::log_record::{ArchivedHeader, EntryId, LogChange, LogRecord, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
 use crate::membership::Membership;
 use crate::replica_rows::{self, AppliedState, ReplicaHeader};
 use crate::rollback::CoveredReplica;
 use crate::standby::{Standby, StandbyHeader};
-use crate::{CoveredReplicas, RangeClaims, Replica, ReplicaContext, ReplicaId, ReplicaTombstones};
+use crate::{ProtectionRecords, RangeClaims, Replica, ReplicaContext, ReplicaId, ReplicaTombstones};
 
 /// No log gets this long, and index arithmetic below it cannot overflow.
 const MAX_LOG_INDEX: u64 = 1 << 62;
@@ -114,10 +112,8 @@ pub struct LogReplay {
     /// By replica and log index.
     archived_memberships: BTreeMap<((ShardId, ReplicaId), u64), Membership>,
     witnesses: BTreeMap<NodeId, WitnessList>,
-    pub suspensions: StoredSuspensions,
-    pub coverage: CoveredReplicas,
+    pub protection: ProtectionRecords,
     pub fences: zonemeta_protocol::RecoveryFences,
-    pub complete_voters: BTreeSet<CompleteVoter>,
 }
 
 impl LogReplay {
@@ -134,15 +130,17 @@ impl LogReplay {
                     self.archived_memberships.insert((key, index), header.membership);
                 }
                 LogRecord::RecoveryFences(fences) => self.fences = fences.0,
-                LogRecord::CompleteVoters(voters) => self.complete_voters.extend(voters),
+                LogRecord::CompleteVoters(voters) => self.protection.complete_voters.extend(voters),
                 LogRecord::Probe => {}
-                LogRecord::Suspensions(suspensions) => self.suspensions = suspensions,
+                LogRecord::Suspensions(suspensions) => self.protection.suspensions = suspensions,
                 LogRecord::Coverage(key, ranges) => {
                     let entries =
                         ranges.into_iter().map(|(id, range)| (id, CoveredReplica { range, origin: None }));
-                    self.coverage.add_replicas(key, entries);
+                    self.protection.coverage.add_replicas(key, entries);
                 }
-                LogRecord::CoverageWithOrigins(key, entries) => self.coverage.add_replicas(key, entries),
+                LogRecord::CoverageWithOrigins(key, entries) => {
+                    self.protection.coverage.add_replicas(key, entries)
+                }
             }
         }
         Ok(())

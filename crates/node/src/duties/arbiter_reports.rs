@@ -21,7 +21,7 @@ impl ArbiterReporter {
         if now < self.report_at {
             return;
         }
-        let arbiter_ids = worker.node.lock_suspensions().list_needed_arbiters();
+        let arbiter_ids = worker.protection.list_needed_arbiters();
         if arbiter_ids.is_some() || self.idle_map_version < Some(worker.context.map.version) {
             self.report_at = now + REPORT_INTERVAL;
             let (node_id, arbiter_ids) =
@@ -33,6 +33,6 @@ impl ArbiterReporter {
     pub fn handle_answer(&mut self, worker: &WorkerHandle, decommissions: Decommissions) {
         let Decommissions { map_version, is_any_pending, leaving_ids } = decommissions;
         self.idle_map_version = (!is_any_pending).then_some(map_version);
-        worker.node.lock_suspensions().set_leaving_nodes(leaving_ids);
+        worker.protection.set_leaving_nodes(leaving_ids);
     }
 }

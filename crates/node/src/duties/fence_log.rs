@@ -20,8 +20,7 @@ impl FenceLog {
         if std::mem::replace(&mut self.logged_count, fence_count) < fence_count {
             self.write_fences(worker);
             self.unsynced_write_number = Some(worker.context.log_write_number);
-            let destroyed_ids = worker.context.recovery.fences.iter_destroyed_nodes().collect();
-            worker.node.lock_suspensions().set_destroyed_nodes(destroyed_ids);
+            worker.protection.retire_destroyed_arbiters(worker.context);
         }
     }
 

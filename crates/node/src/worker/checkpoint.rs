@@ -21,7 +21,7 @@ impl Worker {
             self.effect_buffer.effects.push(Effect::ReleaseLog { sequence });
         }
         if self.log.needs_position(self.context.log_write_number) && self.context.log_buffer.is_empty() {
-            self.write_witnesses();
+            self.protection.write_witnesses(&mut self.context);
         }
         // A replica that is created later states itself.
         let is_first_part = self.log.begin_checkpoint(
@@ -55,9 +55,9 @@ impl Worker {
         }
         self.log.record_restatement(self.context.log_buffer.len() - start_offset);
         if is_first_part {
-            self.restate_suspensions();
+            self.protection.write_checkpoint(&mut self.context);
             self.run_duty(|duties, worker| duties.fence_log.write_fences(worker));
         }
-        self.write_witnesses();
+        self.protection.write_witnesses(&mut self.context);
     }
 }

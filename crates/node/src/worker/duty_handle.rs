@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{BucketId, CatalogEntry, DiskFullness, Operation, ShardDescriptor, ShardId, Traffic};
-use zonemeta_replication::ReplicaContext;
+use zonemeta_replication::{ReplicaContext, RollbackProtection};
 use zonemeta_storage::StorageResult;
 
 use super::control::ControlLink;
@@ -22,6 +22,7 @@ pub(crate) struct WorkerHandle<'a> {
     pub context: &'a mut ReplicaContext,
     pub effect_buffer: &'a mut EffectBuffer,
     pub log: &'a LogProgress,
+    pub protection: &'a RollbackProtection,
     control: &'a ControlLink,
     shards: &'a FxHashMap<ShardId, Shard>,
 }
@@ -56,8 +57,11 @@ impl WorkerHandle<'_> {
 impl Worker {
     #[inline]
     pub(super) fn borrow_duties(&mut self) -> Option<(&mut NodeDuties, WorkerHandle<'_>)> {
-        let Worker { duties, node, context, effect_buffer, log, control, shards, .. } = self;
-        Some((duties.as_mut()?, WorkerHandle { node, context, effect_buffer, log, control, shards }))
+        let Worker { duties, node, context, effect_buffer, log, protection, control, shards, .. } = self;
+        Some((
+            duties.as_mut()?,
+            WorkerHandle { node, context, effect_buffer, log, protection, control, shards },
+        ))
     }
 
     /// Returns `None` on a worker without the duties.

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use zonemeta_liveness::{DiskCondition, HEARTBEAT_INTERVAL, Prober, WorkerReport};
 use zonemeta_protocol::{DiskFullness, MonotonicTime, ShardId};
-use zonemeta_replication::LogRecord;
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
@@ -13,14 +12,11 @@ use crate::Effect;
 use crate::duties::NodeDuties;
 
 const SLOW_TICK_INTERVAL: Duration = Duration::from_secs(1);
-/// How often a worker that is writing its log anyway adds the witnesses.
-const WITNESS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Maintenance {
     pub tick_at: MonotonicTime,
     slow_tick_at: MonotonicTime,
-    witnesses_written_at: MonotonicTime,
     /// From the I/O scheduler.
     pub flush_pressure: f64,
     pub prober: Prober,
@@ -55,7 +51,7 @@ impl Worker {
         self.batching.handle_tick(self.node.settings.busy_message_count);
         self.effect_buffer.adjust_limits(now);
         self.effect_buffer.read_progress.exclude_pause(now);
-        self.tick_rollback_checks();
+        self.tick_protection();
         self.update_space_limits();
         self.run_duty(|duties, worker| duties.space.handle_tick(worker));
         self.send_report();
@@ -76,11 +72,8 @@ impl Worker {
         // One connection to each peer suffices for the keepalives.
         if self.duties.is_some() {
             self.send_keepalives();
-            let is_log_busy = now - self.syncs.get_submission_time() < HEARTBEAT_INTERVAL;
-            if is_log_busy && now - self.maintenance.witnesses_written_at >= WITNESS_INTERVAL {
-                self.write_witnesses();
-            }
         }
+        self.protection.refresh_witnesses(&mut self.context, self.syncs.get_submission_time());
         Ok(())
     }
 
@@ -116,8 +109,7 @@ impl Worker {
         }
         self.check_memberships();
         self.tick_repair()?;
-        self.refresh_rollback_checks();
-        self.write_witnesses();
+        self.update_protection(|protection, worker| protection.handle_slow_tick(worker));
         self.run_duty(NodeDuties::handle_slow_tick);
         Ok(())
     }
@@ -149,7 +141,7 @@ impl Worker {
             reads: self.effect_buffer.read_progress.get_state(now, snapshot_read_at),
             has_slow_device_reads: false,
             is_overloaded: self.requests.get_admission_filter().is_some(),
-            senders: std::mem::take(&mut self.senders),
+            senders: self.protection.take_senders(),
             probes,
             shard_gap_count: self.count_shard_gaps(),
             peers,
@@ -162,20 +154,6 @@ impl Worker {
             return 0;
         }
         self.iter_replicas().map(|replica| replica.count_voter_gaps(&self.context)).fold(0, u8::max)
-    }
-
-    /// Worker 0 persists the witnesses. Other workers write a probe, so that each notices a hung disk and a
-    /// due checkpoint even when it is idle.
-    pub(super) fn write_witnesses(&mut self) {
-        self.maintenance.witnesses_written_at = self.context.now.monotonic;
-        let record = if self.index == 0 {
-            LogRecord::Witnesses(
-                self.context.view.peers.iter().map(|peer| (peer.node_id, peer.witnesses.clone())).collect(),
-            )
-        } else {
-            LogRecord::Probe
-        };
-        self.context.append_log_record(&record);
     }
 
     fn get_max_log_bytes(&self) -> usize {

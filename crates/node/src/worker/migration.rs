@@ -175,7 +175,7 @@ impl Worker {
             inspection: self.shards[&shard_id].replica.inspect_replica(&self.context),
             shard: self.take_shard(shard_id).expect("the shard can migrate"),
             held_requests,
-            checks: self.context.rollback.take_shard_checks(shard_id),
+            checks: self.protection.take_shard_checks(&mut self.context, shard_id),
             relay_sequences: self.relay.take_sequences(shard_id),
             view: self.context.view.clone(),
             log_sequence: self.log.get_sequence(),
@@ -195,7 +195,7 @@ impl Worker {
         self.context.map = self.node.map.get_map();
         // The witness in this worker's frames must cover what the replica has made durable.
         self.log.raise_sequence(log_sequence);
-        self.context.rollback.add_shard_checks(checks);
+        self.protection.add_shard_checks(&mut self.context, checks);
         self.relay.add_sequences(relay_sequences);
         // The engine keeps what it retains until this worker has asked the replica.
         self.retain_all_changes();
@@ -207,7 +207,7 @@ impl Worker {
         self.node.assignment.assign_shard(shard_id, self.index);
         self.update_shard(shard_id, |shard, context, _| shard.replica.handle_liveness_change(context));
         self.tick_recovery_fence()?;
-        self.update_suspensions();
+        self.update_protection(|protection, worker| protection.update_suspensions(worker));
         held_requests.into_iter().try_for_each(|arrival| self.evaluate_request(arrival))
     }
 

@@ -32,9 +32,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 
 use rustc_hash::FxHashMap;
-use zonemeta_liveness::{Incarnation, LivenessView, Suspensions, Witness};
+use zonemeta_liveness::LivenessView;
 use zonemeta_protocol::{MonotonicTime, NodeId, Now, ReplicaStatus, ShardId};
-use zonemeta_replication::{ReplayedReplica, Replica, ReplicaContext, ShardMessage, Standbys};
+use zonemeta_replication::{
+    ReplayedReplica, Replica, ReplicaContext, RollbackProtection, ShardMessage, Standbys,
+};
 use zonemeta_storage::{LogPosition, StorageResult};
 
 use self::control::ControlLink;
@@ -49,7 +51,6 @@ pub(crate) use self::rebuild::{Rebuild, is_recovered_since};
 pub(crate) use self::recovery_fence::{FenceMessage, NodeFences};
 use self::relay::Relay;
 pub(crate) use self::relay::{RelayId, RelayMessage};
-use self::rollback::SuspensionLog;
 pub use self::statistics::WorkerStatistics;
 use crate::admission::{EffectBuffer, RequestQueue};
 use crate::checkpoint::{CheckpointCounters, LogProgress};
@@ -77,10 +78,6 @@ pub(crate) struct NodeContext {
     pub fences: Mutex<NodeFences>,
     pub recovered_shards: Mutex<superseded_replicas::RecoveredShards>,
     pub disk: Disk,
-    pub incarnation: Incarnation,
-    pub suspensions: Mutex<Suspensions>,
-    /// By node, how often `suspensions` was told of a contact. It changes only while `suspensions` is locked.
-    pub contact_counts: Mutex<BTreeMap<NodeId, u64>>,
     pub rebuild: Rebuild,
     pub change_log_budget: zonemeta_objects::ChangeLogBudget,
     pub lifecycle_pacer: zonemeta_objects::LifecyclePacer,
@@ -113,15 +110,13 @@ pub struct Worker {
     syncs: SyncMonitor,
     batching: Batching,
     pacing: Pacing,
-    /// The senders of frames since the last report.
-    senders: Vec<(NodeId, Witness)>,
     frame_sent_at: BTreeMap<NodeId, MonotonicTime>,
     /// Only one worker of a node has them.
     duties: Option<Box<NodeDuties>>,
     control: ControlLink,
     version_change: cluster_version::VersionChange,
     damage: DamageState,
-    suspension_log: SuspensionLog,
+    protection: RollbackProtection,
     maintenance: Maintenance,
     migrations: Migrations,
     readiness: Readiness,
@@ -136,6 +131,7 @@ impl Worker {
         position: LogPosition,
         replicas: Vec<ReplayedReplica>,
         standbys: Standbys,
+        protection: RollbackProtection,
     ) -> Worker {
         let shards = replicas
             .into_iter()
@@ -151,7 +147,7 @@ impl Worker {
             long_reads: Default::default(),
             relay: Relay::default(),
             damage: DamageState::default(),
-            suspension_log: SuspensionLog::default(),
+            protection,
             maintenance: Maintenance::default(),
             migrations: Migrations::default(),
             readiness: Readiness::default(),
@@ -167,7 +163,6 @@ impl Worker {
             active_shards: BTreeSet::new(),
             unsynced_shards: BTreeSet::new(),
             early_votes: VecDeque::new(),
-            senders: Vec::new(),
             frame_sent_at: BTreeMap::new(),
             control: ControlLink::default(),
             version_change: Default::default(),
@@ -272,7 +267,7 @@ impl Worker {
         self.batching.handle_log_synced();
         self.release_children(number);
         self.finish_migration(number);
-        self.release_arbitration_messages(number);
+        self.update_protection(|protection, worker| protection.handle_log_synced(worker, number));
         self.standbys.handle_log_synced(&mut self.context, number);
         for shard_id in std::mem::take(&mut self.unsynced_shards) {
             let is_unsynced = self.update_shard(shard_id, |shard, context, _| {

@@ -24,11 +24,7 @@ impl Worker {
             | FrameBody::FencedReplication { sender, messages, .. } => {
                 let has_same_fences =
                     from == self.context.node_id || self.admit_fence_digest(from, fence_digest);
-                // Any other incarnation is dead, or has not passed the witness check in both directions.
-                let peer = self.context.view.find_peer(from);
-                if peer.and_then(|peer| peer.incarnation) == Some(sender.incarnation) {
-                    self.record_sender(from, sender);
-                } else if (from, sender.incarnation) != (self.context.node_id, self.node.incarnation) {
+                if !self.protection.admit_sender(&self.context, from, sender) {
                     return Ok(());
                 }
                 self.batching.count_messages(messages.len());
@@ -58,7 +54,7 @@ impl Worker {
                 .try_for_each(|(id, message)| self.handle_relay_message(from, id, message))?,
             FrameBody::Probe(probe) => {
                 if let Some(response) =
-                    self.maintenance.prober.handle_probe(from, probe, self.node.incarnation.nonce)
+                    self.maintenance.prober.handle_probe(from, probe, self.protection.get_incarnation().nonce)
                 {
                     self.effect_buffer
                         .effects
@@ -69,23 +65,16 @@ impl Worker {
                 self.context.space_limits.record_grant(self.context.now.monotonic, from, size_bytes)
             }
             FrameBody::Arbitration(message) | FrameBody::FencedArbitration { message, .. } => {
-                if self.admit_fence_digest(from, fence_digest) {
-                    self.handle_arbitration_message(from, message)
+                if self.admit_fence_digest(from, fence_digest)
+                    && (!message.is_confirmation() || self.require_fence_answer(from))
+                {
+                    self.update_protection(|protection, worker| {
+                        protection.handle_message(worker, from, message)
+                    })
                 }
             }
         }
         Ok(())
-    }
-
-    fn record_sender(&mut self, from: NodeId, sender: Witness) {
-        match self
-            .senders
-            .iter_mut()
-            .find(|(id, known)| *id == from && known.incarnation == sender.incarnation)
-        {
-            Some((_, known)) => known.log_sequence = known.log_sequence.max(sender.log_sequence),
-            None => self.senders.push((from, sender)),
-        }
     }
 
     fn handle_message(&mut self, from: NodeId, message: ShardMessage) -> StorageResult<()> {
@@ -149,7 +138,7 @@ impl Worker {
                 size_bytes += message.estimate_size_bytes();
                 batch.push(message);
             }
-            if self.context.rollback.suspensions.find_link(to).is_none() {
+            if self.protection.is_link_open(&self.context, to) {
                 self.send_frame(to, batch);
                 self.send_due_probe(to);
             }
@@ -161,8 +150,11 @@ impl Worker {
     pub(super) fn send_due_probe(&mut self, to: NodeId) {
         if let Some(peer) =
             self.context.view.find_peer(to).filter(|peer| peer.is_echoing(self.context.now.monotonic))
-            && let Some(probe) =
-                self.maintenance.prober.take_due_probe(peer, self.index as u16, self.node.incarnation.nonce)
+            && let Some(probe) = self.maintenance.prober.take_due_probe(
+                peer,
+                self.index as u16,
+                self.protection.get_incarnation().nonce,
+            )
         {
             self.effect_buffer.effects.push(Effect::Send { to, frame: PeerFrame(FrameBody::Probe(probe)) });
         }
@@ -182,7 +174,8 @@ impl Worker {
     }
 
     fn send_frame(&mut self, to: NodeId, mut messages: Vec<ShardMessage>) {
-        let sender = Witness { incarnation: self.node.incarnation, log_sequence: self.log.get_sequence() };
+        let sender =
+            Witness { incarnation: self.protection.get_incarnation(), log_sequence: self.log.get_sequence() };
         if to == self.context.node_id {
             // A rebuild can put a voter on the node of one of its standbys.
             messages.retain(|message| message.from.is_standby() != message.to.is_standby());

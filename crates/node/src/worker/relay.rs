@@ -219,7 +219,7 @@ impl Worker {
         self.relay.last_sequence += 1;
         let id = RelayId {
             shard_id: arrival.flow.shard_id,
-            follower_nonce: self.node.incarnation.nonce,
+            follower_nonce: self.protection.get_incarnation().nonce,
             leader_nonce: target.nonce,
             sequence: self.relay.last_sequence,
         };
@@ -290,7 +290,7 @@ impl Worker {
     /// Returns false for a request that may have arrived before, at this process or an earlier one. The follower need
     /// not be live: one whose disk has failed still receives requests, and would wait for [`MAX_RELAY_TIME`].
     fn accept_relay_id(&mut self, from: NodeId, id: RelayId) -> bool {
-        if id.leader_nonce != self.node.incarnation.nonce
+        if id.leader_nonce != self.protection.get_incarnation().nonce
             || self.find_peer_nonce(from) != Some(id.follower_nonce)
         {
             return false;

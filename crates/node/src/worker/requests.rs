@@ -119,7 +119,9 @@ impl Worker {
                 Err(Rejection::InvalidArgument(zonemeta_protocol::Error::from_retired_request().message))
             }
             RequestBody::GetOutageId { node_id } => Ok(Reply::OutageId(self.get_outage_id(node_id))),
-            RequestBody::WaiveOutage { node_id, outage_id } => self.waive_node(node_id, outage_id),
+            RequestBody::WaiveOutage { node_id, outage_id } => {
+                self.protection.waive_node(&self.context, node_id, outage_id).map(|()| Reply::Done)
+            }
             RequestBody::InspectReplica { shard_id } => self.inspect_replica(shard_id),
             RequestBody::Ping => Ok(Reply::Pong),
             RequestBody::GetMap { start, max_shard_count } => {

@@ -163,7 +163,10 @@ impl Worker {
         if !self.context.claims.has_claim(ShardId::CONTROLLER) {
             shards.push((ShardId::CONTROLLER, Position::default()));
         }
-        self.send_fence_message(to, FenceMessage::Query { check_id: self.node.incarnation.nonce, shards });
+        self.send_fence_message(
+            to,
+            FenceMessage::Query { check_id: self.protection.get_incarnation().nonce, shards },
+        );
     }
 
     pub(super) fn answer_recovery_query(
@@ -190,7 +193,10 @@ impl Worker {
     ) -> StorageResult<()> {
         let mut recovered = self.node.lock_recovered_shards();
         descriptors.iter().for_each(|descriptor| recovered.record_recovery(descriptor));
-        recovered.answers.node_ids.extend((check_id == self.node.incarnation.nonce).then_some(from));
+        recovered
+            .answers
+            .node_ids
+            .extend((check_id == self.protection.get_incarnation().nonce).then_some(from));
         drop(recovered);
         self.remove_superseded_replicas()
     }

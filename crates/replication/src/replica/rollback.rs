@@ -111,7 +111,7 @@ impl Replica {
     }
 
     /// Call at each tick.
-    pub fn discard_stale_bound(&self, context: &mut ReplicaContext) {
+    pub(crate) fn discard_stale_bound(&self, context: &mut ReplicaContext) {
         if self.election.get_bound_leader().is_none()
             && let Some(bound) =
                 context.rollback.find_bound(self.get_key()).filter(|&bound| !self.has_reached_bound(bound))
@@ -149,7 +149,7 @@ impl Replica {
     }
 
     /// Lets the other members answer for this replica, should the suspended peer return after this node has failed.
-    pub fn delegate_state(&self, context: &mut ReplicaContext, suspension: &Suspension) {
+    pub(crate) fn delegate_state(&self, context: &mut ReplicaContext, suspension: &Suspension) {
         let (peer_id, members) = (suspension.key.peer_id, &self.header.membership.members);
         if !self.is_current(context) || members.iter().all(|member| member.id.get_node_id() != peer_id) {
             return;

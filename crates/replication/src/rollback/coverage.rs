@@ -39,7 +39,7 @@ impl CoveredReplica {
 }
 
 #[derive(Clone, Default)]
-pub struct CoveredReplicas(pub(super) BTreeMap<SuspensionKey, BTreeMap<ReplicaKey, CoveredReplica>>);
+pub(crate) struct CoveredReplicas(pub(super) BTreeMap<SuspensionKey, BTreeMap<ReplicaKey, CoveredReplica>>);
 
 impl CoveredReplicas {
     /// Keeps the entries of a later incarnation, because each worker restates all that the process has replayed.

@@ -42,7 +42,7 @@ struct MarkedReplica {
 
 /// Current replicas, for [`BootMarker::record_replicas`].
 #[derive(Default)]
-pub struct MarkerUpdate(Vec<(ReplicaKey, MarkedReplica)>);
+pub(super) struct MarkerUpdate(Vec<(ReplicaKey, MarkedReplica)>);
 
 #[derive(Default, Serialize, Deserialize)]
 struct MarkerState {
@@ -83,7 +83,7 @@ impl BootMarker {
 
     /// Discards the contents unless the disk is as the previous process left it. Call before the disk records the
     /// incarnation with `nonce`. `has_replica` selects the replicas and standbys on the disk.
-    pub fn prepare_start(
+    pub(super) fn prepare_start(
         &self,
         history: &DiskHistory,
         log_sequence: u64,
@@ -106,7 +106,7 @@ impl BootMarker {
     }
 
     /// `history` ends with the new incarnation, and is durable.
-    pub fn complete_start(&self, history: &DiskHistory) {
+    pub(super) fn complete_start(&self, history: &DiskHistory) {
         let mut state = self.lock_state();
         state.nonces = Vec::from_iter(history.get_latest_start().map(|start| start.incarnation.nonce));
         state.starts.record_local_start(history.clone());
@@ -119,7 +119,7 @@ impl BootMarker {
     }
 
     /// Call once the log has synced all that was written before `update` was built.
-    pub fn record_replicas(&self, update: MarkerUpdate) {
+    pub(super) fn record_replicas(&self, update: MarkerUpdate) {
         if update.0.is_empty() {
             return;
         }
@@ -139,7 +139,7 @@ impl BootMarker {
     }
 
     /// `update` returns whether it has changed the stored state.
-    pub fn update_starts(&self, update: impl FnOnce(&mut ObservedStarts) -> bool) {
+    pub(super) fn update_starts(&self, update: impl FnOnce(&mut ObservedStarts) -> bool) {
         let mut state = self.lock_state();
         if update(&mut state.starts) {
             self.write_state(&state);
@@ -242,7 +242,7 @@ impl MarkerState {
 
 impl ReplicaContext {
     /// Returns the current ones among `replicas` and `standbys` whose entry in the marker is missing or outdated.
-    pub fn build_marker_update<'a>(
+    pub(super) fn build_marker_update<'a>(
         &self,
         replicas: impl Iterator<Item = &'a Replica>,
         standbys: &Standbys,

@@ -14,12 +14,13 @@
 //!
 //! In both cases, the third voter must exclude that an older disk of the suspending node has run since.
 //!
-//! docs/design/rollback.md has the argument.
+//! Workers use only [`RollbackProtection`]. docs/design/rollback.md has the argument.
 
 mod check;
 mod coverage;
 mod marker;
 mod messages;
+mod protection;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -30,10 +31,13 @@ use zonemeta_protocol::{Feature, MonotonicTime, NodeId, PositionRange, ShardDesc
 use self::check::RollbackCheck;
 pub(crate) use self::check::{Bound, Configuration, DelegatedState, LogEnd, VoterState};
 pub(crate) use self::coverage::CoveredReplica;
-pub use self::coverage::CoveredReplicas;
+pub(crate) use self::coverage::CoveredReplicas;
 use self::coverage::{CoverageOrigin, build_coverage_record};
-pub use self::marker::{BootMarker, MarkerUpdate};
+pub use self::marker::BootMarker;
 pub(crate) use self::messages::RollbackMessage;
+pub use self::protection::{
+    ProtectionRecords, ReplicaIterator, RollbackProtection, StartParameters, WorkerReplicas,
+};
 use crate::log_record::CompleteVoter;
 use crate::membership::{Member, Membership};
 use crate::{LogRecord, Replica, ReplicaContext, ReplicaId, Standbys};
@@ -51,7 +55,7 @@ pub(crate) trait LocalVoter {
 
 /// What completed rollback checks have shown about shards at the start of the process. The workers of a node share it.
 #[derive(Default)]
-pub struct ShardsUnderCheck {
+struct ShardsUnderCheck {
     /// Ranges that no split had divided.
     unsplit_ranges: Mutex<BTreeMap<ShardId, PositionRange>>,
     /// From the rollback checks of standbys.
@@ -63,7 +67,7 @@ pub struct ShardsUnderCheck {
 }
 
 impl ShardsUnderCheck {
-    pub fn new(complete_voters: BTreeSet<CompleteVoter>) -> ShardsUnderCheck {
+    fn new(complete_voters: BTreeSet<CompleteVoter>) -> ShardsUnderCheck {
         let shards = ShardsUnderCheck::default();
         for voter in complete_voters {
             shards.lock_complete_voters().entry(voter.observer).or_default().push(voter);
@@ -95,8 +99,8 @@ fn is_split_from(child: &PositionRange, parent: &PositionRange) -> bool {
 /// The rollback checks of one worker. They also run for replicas that do not exist yet, which a rollback may have erased.
 #[derive(Default)]
 pub struct RollbackChecks {
-    pub suspensions: SuspensionView,
-    pub marker: Arc<BootMarker>,
+    pub(crate) suspensions: SuspensionView,
+    marker: Arc<BootMarker>,
     shards_under_check: Arc<ShardsUnderCheck>,
     /// Of the incarnation.
     pub(crate) nonce: u64,
@@ -125,7 +129,7 @@ pub struct ShardChecks {
 }
 
 impl RollbackChecks {
-    pub fn new(
+    fn new(
         nonce: u64,
         suspensions: SuspensionView,
         marker: Arc<BootMarker>,
@@ -147,7 +151,7 @@ impl RollbackChecks {
         }
     }
 
-    pub fn take_shard_checks(&mut self, shard_id: ShardId) -> ShardChecks {
+    fn take_shard_checks(&mut self, shard_id: ShardId) -> ShardChecks {
         let is_moving = |key: &ReplicaKey| key.0 == shard_id && !key.1.is_standby();
         ShardChecks {
             delegated_states: self.delegated_states.extract_if(.., |key, _| key.0 == shard_id).collect(),
@@ -157,7 +161,7 @@ impl RollbackChecks {
         }
     }
 
-    pub fn add_shard_checks(&mut self, checks: ShardChecks) {
+    fn add_shard_checks(&mut self, checks: ShardChecks) {
         self.delegated_states.extend(checks.delegated_states);
         self.pending_checks.extend(checks.pending_checks);
         self.completed_checks.extend(checks.completed_checks);
@@ -202,12 +206,12 @@ impl RollbackChecks {
         self.pending_checks.contains_key(&key)
     }
 
-    pub fn list_shards_under_check(&self) -> Vec<ShardId> {
+    fn list_shards_under_check(&self) -> Vec<ShardId> {
         self.pending_checks.keys().map(|&(shard_id, _)| shard_id).collect()
     }
 
     /// Iterates over the suspensions of other nodes that a rollback check needs confirmed.
-    pub fn iter_unconfirmed_suspensions(&self) -> impl Iterator<Item = &Suspension> {
+    fn iter_unconfirmed_suspensions(&self) -> impl Iterator<Item = &Suspension> {
         self.pending_checks
             .values()
             .flat_map(|check| check.delegated_states.values())
@@ -317,7 +321,7 @@ impl RollbackChecks {
     }
 
     /// Forgets the replicas that the worker neither has nor expects. A message for one starts a new rollback check.
-    pub fn retain_replicas(&mut self, is_retained: impl Fn(ShardId, ReplicaId) -> bool) {
+    fn retain_replicas(&mut self, is_retained: impl Fn(ShardId, ReplicaId) -> bool) {
         self.pending_checks.retain(|&(shard_id, replica_id), _| is_retained(shard_id, replica_id));
         self.bounds.retain(|&(shard_id, replica_id), _| is_retained(shard_id, replica_id));
         self.completed_checks.retain(|key, _| self.bounds.contains_key(key));
@@ -361,7 +365,7 @@ impl ReplicaContext {
 
     /// Logs which of `replicas` and `standbys` are current during each suspension. The worker must have stopped sending to the
     /// suspended peers. Returns the preferred suspensions that cover every replica that another of their link covers.
-    pub fn record_coverage<'a>(
+    fn record_coverage<'a>(
         &mut self,
         replicas: impl Iterator<Item = &'a Replica> + Clone,
         standbys: &Standbys,
@@ -429,7 +433,7 @@ impl ReplicaContext {
     }
 
     /// Restates the records of [`ReplicaContext::record_coverage`], for a checkpoint.
-    pub fn restate_coverage(&mut self) {
+    fn restate_coverage(&mut self) {
         let RollbackChecks { logged_coverage, logged_complete_voters, suspensions, .. } = &mut self.rollback;
         logged_coverage.0.retain(|key, _| suspensions.links.iter().any(|link| link.suspension.key == *key));
         logged_complete_voters.retain(|voter| logged_coverage.0.contains_key(&voter.suspension));
