@@ -13,14 +13,20 @@ use zonemeta_storage::{FileSystem, OsFileSystem};
 
 use crate::NodeConfig;
 use crate::system::affinity::find_worker_cores;
+use crate::system::huge_pages::start_collapse_thread;
 
 /// Code, threads, queues and the allocator's free memory.
 const RESERVED_MEMORY_BYTES: usize = 64 << 20;
-/// Below this limit the node uses no huge pages, whose unused parts add up to 100 MiB. It also returns free pages to
-/// the kernel at once, where mimalloc would keep them for several seconds.
+/// Below this limit the heap does not grow by huge pages, whose unused parts add up to 100 MiB. The node also returns
+/// free pages to the kernel at once, where mimalloc would keep them for several seconds.
 const MIN_HUGE_PAGE_MEMORY_BYTES: usize = 1 << 30;
 /// Each worker after the first raises that limit by this, because each thread has pages of its own.
 const HUGE_PAGE_MEMORY_BYTES_PER_WORKER: usize = 256 << 20;
+/// Such a node collapses its heap's dense regions into huge pages. Their unused parts take at most this share of the
+/// remaining memory from the pool, and nothing that the catalog may need.
+const COLLAPSE_MEMORY_DIVISOR: usize = 16;
+/// With a smaller budget the node uses no huge pages, not even for its write buffers.
+const MIN_COLLAPSE_BUDGET_BYTES: usize = 8 << 20;
 /// Shares of the remaining memory. At worst five write buffers and twice the retained log exist at once. The pool has
 /// what they and the cache leave.
 const LARGE_MEMORY_DIVISORS: MemoryDivisors = MemoryDivisors { cache: 4, buffer: 16, retained_log: 8 };
@@ -64,6 +70,11 @@ impl NodeConfig {
 }
 
 pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
+    divide_resources(config).0
+}
+
+/// Also returns the budget for [`start_collapse_thread`], or 0.
+fn divide_resources(config: &NodeConfig) -> (NodeSettings, usize) {
     let mut settings = NodeSettings::new(config.id, config.nodes.clone(), config.data_directory.clone());
     settings.failure_domain = config.failure_domain.clone();
     settings.worker_count = compute_worker_count(config);
@@ -75,8 +86,9 @@ pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
         config.outcome_retention_s.map_or(settings.outcome_retention, Duration::from_secs);
     settings.slow_request_threshold =
         config.slow_request_ms.map_or(settings.slow_request_threshold, Duration::from_millis);
-    limit_memory(&mut settings, compute_usable_memory(config));
-    settings
+    let collapse_bytes =
+        limit_memory(&mut settings, compute_usable_memory(config), !can_afford_huge_page_heap(config));
+    (settings, collapse_bytes)
 }
 
 fn compute_worker_count(config: &NodeConfig) -> usize {
@@ -99,13 +111,18 @@ pub(crate) fn limit_disk_use(settings: &mut NodeSettings, disk_bytes: u64) {
         settings.log.segment_bytes.min(max_checkpoint_bytes / MIN_SEGMENTS_PER_CHECKPOINT);
 }
 
-fn limit_memory(settings: &mut NodeSettings, memory_bytes: usize) {
+/// Returns the budget for collapses.
+fn limit_memory(settings: &mut NodeSettings, memory_bytes: usize, needs_collapses: bool) -> usize {
     // The pool shrinks at that size. More memory must never allow fewer bucket names.
     let large_pool_bytes = limit_log_memory(&mut settings.clone(), memory_bytes.max(MIN_LARGE_MEMORY_BYTES));
     let pool_bytes = limit_log_memory(settings, memory_bytes);
     let lendable_bytes = pool_bytes.min(large_pool_bytes) - compute_guaranteed_bytes(memory_bytes);
     settings.catalog_bytes = lendable_bytes.min(memory_bytes / CATALOG_MEMORY_DIVISOR);
-    settings.memory = MemoryPool::new(pool_bytes, memory_bytes);
+    let spare_bytes = (lendable_bytes - settings.catalog_bytes).min(memory_bytes / COLLAPSE_MEMORY_DIVISOR);
+    let collapse_bytes =
+        if needs_collapses && spare_bytes >= MIN_COLLAPSE_BUDGET_BYTES { spare_bytes } else { 0 };
+    settings.memory = MemoryPool::new(pool_bytes - collapse_bytes, memory_bytes);
+    collapse_bytes
 }
 
 /// Returns what the log and the engine leave for the pool.
@@ -142,13 +159,21 @@ pub(crate) fn build_engine_options(
     }
 }
 
+fn can_afford_huge_page_heap(config: &NodeConfig) -> bool {
+    let worker_bytes = (compute_worker_count(config) - 1) * HUGE_PAGE_MEMORY_BYTES_PER_WORKER;
+    read_memory_limit(config.memory_mib) >= MIN_HUGE_PAGE_MEMORY_BYTES + worker_bytes
+}
+
 /// Affects the whole process.
 pub(crate) fn configure_allocator(config: &NodeConfig) {
-    let worker_bytes = (compute_worker_count(config) - 1) * HUGE_PAGE_MEMORY_BYTES_PER_WORKER;
-    if read_memory_limit(config.memory_mib) >= MIN_HUGE_PAGE_MEMORY_BYTES + worker_bytes {
+    if can_afford_huge_page_heap(config) {
         return;
     }
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    if let (_, budget_bytes @ 1..) = divide_resources(config) {
+        let Err(error) = start_collapse_thread(budget_bytes) else { return };
+        tracing::info!(%error, "the node uses no huge pages");
+    }
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!("cannot disable transparent huge pages: {error}");
     }
@@ -230,9 +255,22 @@ mod tests {
 
     const MEMORY_MIBS: [usize; 9] = [128, 256, 512, 1024, 1500, 1791, 1792, 2500, 4096];
 
-    fn build_limited_settings(memory_mib: usize) -> (NodeSettings, EngineOptions) {
+    fn build_limited_config(memory_mib: usize) -> NodeConfig {
         let config = NodeConfig::new(zonemeta_protocol::NodeId(1), "data".into(), String::new(), Vec::new());
-        let config = NodeConfig { memory_mib: Some(memory_mib), ..config };
+        NodeConfig { memory_mib: Some(memory_mib), ..config }
+    }
+
+    #[test]
+    fn budget_collapses_only_between_the_smallest_limits_and_a_huge_page_heap() {
+        let compute_budget_mib = |memory_mib| {
+            divide_resources(&NodeConfig { worker_count: Some(1), ..build_limited_config(memory_mib) }).1
+                >> 20
+        };
+        assert_eq!([128, 256, 384, 512, 1024].map(compute_budget_mib), [0, 0, 9, 22, 0]);
+    }
+
+    fn build_limited_settings(memory_mib: usize) -> (NodeSettings, EngineOptions) {
+        let config = build_limited_config(memory_mib);
         let settings = build_node_settings(&config);
         let options = build_engine_options(&config, &settings, 0);
         (settings, options)
@@ -253,6 +291,7 @@ mod tests {
             };
             let reservations = Vec::from_iter(MemoryClass::ALL.iter().map(fill_class));
             let total_bytes = RESERVED_MEMORY_BYTES
+                + divide_resources(&build_limited_config(memory_mib)).1
                 + options.cache_bytes
                 + 5 * options.buffer_bytes
                 + 2 * settings.retained_log_bytes
