@@ -1,0 +1,41 @@
+# Processor time of a survivor
+
+## Problem
+
+With a zone down, a survivor of `production.toml` is saturated, and [needs about 15% less processor time](latency-tail.md#open). Its profile is flat.
+Earlier attempts showed no gain, because equal runs differed more than the changes.
+
+## Method
+
+The virtual machine (Intel Xeon, model 207, with a load average of 50 to 90 on its other cores) has no performance counters. Two things removed most of the noise:
+
+- **The two builds are the two survivors of one run.** They share the host's state and the load. A second run swaps them.
+- **Batching is fixed.** A temporary patch reports a load of 100% and starts a round every 2 ms, which is about the 32 requests of a saturated round. Otherwise a faster build only makes more rounds.
+
+Three nodes had 1,800 TLS clients, 9M records each and 512 MiB, at 9,200 operations/s per core. The figure is the worker's CPU time per operation over 9 s, about 40 µs, as a ratio of the two
+survivors. Builds without a difference gave 0.99 to 1.01.
+
+## Each change
+
+| Change | Ratio in each run | Added memory | Decision |
+|---|---|---|---|
+| Huge pages for the whole heap, and the default `purge_delay` | 0.93, 0.91, 0.92 | 80 MiB | Not kept. [Such nodes were killed](bugs/outage-exceeds-memory-limit.md) |
+| Huge pages for the write buffers, and for heap regions that are 75% resident; a prototype | 0.97, 0.94 | 10 to 25 MiB | |
+| Those from 45%, against that | 0.96, 0.98 | 28 MiB more | |
+| **The product: from 50% used, within 22 MiB** | 0.94, 0.96 | 13 to 17 MiB | Kept |
+| A `purge_delay` of 25 ms, against 75% alone | 0.98, 0.98 | 19 MiB more | Not kept. No budget bounds it |
+| Fat link-time optimization, with one codegen unit | 0.93, 0.96 | | Kept, with the default codegen units |
+| The 40 MiB of code in huge pages, against the first row | 1.01, 0.99 | 35 MiB | Not kept |
+| Reno in place of BBR | 1.00, 1.00 | | Not kept |
+| The client delays its acknowledgements, with `TCP_QUICKACK` off after each request | 0.99, 0.99 | | Not kept. It costs the client a system call, and on loopback it mostly moves work to the client's core |
+
+## Huge pages within a budget
+
+| Option | Result |
+|---|---|
+| A fixed arena of huge pages for mimalloc | Not built. mimalloc prefers its first arena, which exists before the limit is known. It also assigns each 32 MiB to one kind of page, so all of the arena could be waste |
+| Huge pages until memory is short | Not built. The untouched parts of the allocator's pages cannot be returned afterwards |
+| **Small pages, and `MADV_COLLAPSE` for dense regions** | Chosen ([`huge_pages.rs`](../crates/server/src/system/huge_pages.rs)). A scan takes about 1 ms per second |
+
+Residency alone does not show that a region is dense. If its contents are freed gradually, each collapse would refill it. The thread therefore counts only pages that do not start with zeros,
+and charges the pages that it adds to a budget until they are used or freed. The budget comes out of the [pool](../docs/design/memory.md#the-pool).
