@@ -34,7 +34,7 @@ steady senders lost their connection, where all had been answered. A write then 
 
 **Not built.** The node could stop reading all but a few large frames. Stalled senders would then block every other caller's large requests, and those behind them, for 20 s at a time.
 
-**Fix for native frames.** A frame reserves its bytes in [the pool](../memory-pool.md) as they arrive. Without memory, the reader answers `retry_later` to the ID at the frame's start, and discards the rest.
+**Fix for native frames.** A frame reserves its size in [the pool](../memory-pool.md) once 16 KiB have arrived. Without memory, the reader answers `retry_later` to the ID at the frame's start, and discards the rest.
 
 **Still open.** The two rows of HTTP. hyper holds that memory, for headers before any request exists, and for each refused stream while its body is discarded.
 

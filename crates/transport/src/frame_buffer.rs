@@ -59,7 +59,11 @@ impl FrameBuffer {
         &mut self,
         reservation: &mut Reservation,
     ) -> Result<Option<u64>, TransportError> {
-        let size_bytes = (self.bytes.len() - self.consumed_bytes).saturating_sub(UNRESERVED_BYTES);
+        // The reservation has the announced size, so that no request is refused after most of it has arrived.
+        let size_bytes = match self.bytes[self.consumed_bytes..].split_first_chunk() {
+            Some((header, prefix)) if prefix.len() > UNRESERVED_BYTES => u32::from_le_bytes(*header) as usize,
+            _ => 0,
+        };
         if size_bytes == reservation.get_size_bytes() {
             Ok(None)
         } else {
@@ -75,15 +79,13 @@ impl FrameBuffer {
         if reservation.try_set_size(size_bytes) {
             self.discard_consumed_bytes();
             // The pages of an earlier, larger request would otherwise stay in use.
-            self.bytes.shrink_to(RETAINED_BUFFER_BYTES.max(2 * self.bytes.len()));
+            self.bytes.shrink_to(RETAINED_BUFFER_BYTES.max(2 * size_bytes));
             return Ok(None);
         }
         reservation.set_size(0);
         let bytes = std::mem::replace(&mut self.bytes, Vec::with_capacity(UNRESERVED_BYTES));
-        let (header, prefix) = bytes[std::mem::take(&mut self.consumed_bytes)..]
-            .split_first_chunk()
-            .expect("the request exceeds UNRESERVED_BYTES");
-        self.skipped_bytes = u32::from_le_bytes(*header) as usize - prefix.len();
+        let prefix = &bytes[std::mem::take(&mut self.consumed_bytes) + FRAME_HEADER_BYTES..];
+        self.skipped_bytes = size_bytes - prefix.len();
         let build_error =
             || io::Error::new(io::ErrorKind::InvalidData, "a request does not start with its ID");
         Ok(Some(parse_request_id(prefix).ok_or_else(build_error)?))
