@@ -31,4 +31,25 @@ Writes get `retry_later` while a sample is outdated. The threshold of 250 ms is 
 
 If both clocks of all voters stop and nothing corrects them, the median itself is wrong. And a leader can always pause between dating a change and committing it, so no design can promise more than a date within the call.
 
-**Tests.** `dates::` in the node's scenarios, and `date_no_change_before_its_request_if_two_clocks_disagree`.
+## A pause of both clocks
+
+A model that did not write the code found that the fix assumed a guest agent, as the simulator does. A hypervisor can also stop the wall clock, and nothing then shows a step.
+With one voter down, the leader keeps its term. It extrapolated the absent voter's clock with the monotonic clock that had stopped, so that clock agreed with its own, and won the tie.
+After a pause of 20 s, every change was dated 20 s early, until the wall clock was corrected.
+
+| Option | Result |
+|---|---|
+| Never let the absent clock confirm a leader's clock that is the earlier | With a zone down, callers that share a peer's wrong clock would date changes up to five minutes ahead |
+| Treat a forward step of a peer's wall clock as a pause | Heartbeats that waited in the socket advance it by only 50 ms each, and a wrong step would count too |
+| **Compare the peer's monotonic clock with the local one, since the last echo** | No delay and no step of a wall clock looks like a pause. Each echo counts once, or the drift of a peer that hears nothing would reject writes for good |
+
+A peer that has restarted has no such echo, and one that paused too shows only the correction of its wall clock. So the absent clock confirms a leader's earlier clock only if the peer has neither restarted nor stepped since that sample.
+
+In seed 193, the leader's wall clock stepped back 2 ms before a shorter pause, so the net step was negative. A step in either direction now outdates the samples.
+
+**Not fixed.** Until the first heartbeat, a request from the pause looks like one from a caller whose clock is ahead. To exclude the error, each write whose ID is ahead would have to wait for a heartbeat, about 100 ms.
+Dating it by its ID instead would let any caller move the shard's dates by five minutes. Neither was built.
+
+## Tests
+
+`dates::` in the node's scenarios, and `date_no_change_before_its_request_if_two_clocks_disagree`.

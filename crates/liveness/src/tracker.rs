@@ -11,8 +11,8 @@ use crate::leader_shedding::LeaderShedding;
 use crate::network_health::NetworkHealth;
 use crate::peer::{Grantor, Peer};
 use crate::{
-    DATA_TIMEOUT, DiskCondition, DiskHistory, HEARTBEAT_INTERVAL, Heartbeat, LivenessView, MAX_PEER_COUNT,
-    ReadState, STALL_TIMEOUT, SUPPORT_DURATION, Witness, WitnessList, WorkerReport,
+    DATA_TIMEOUT, DiskCondition, DiskHistory, HEARTBEAT_INTERVAL, Heartbeat, LivenessView, LocalWallClock,
+    MAX_PEER_COUNT, ReadState, STALL_TIMEOUT, SUPPORT_DURATION, Witness, WitnessList, WorkerReport,
 };
 
 /// A node starts after this many heartbeat intervals, which exceeds [`SUPPORT_DURATION`] by more than the
@@ -60,6 +60,7 @@ pub struct Liveness {
     is_stalled: bool,
     network: NetworkHealth,
     shedding: LeaderShedding,
+    wall_clock: LocalWallClock,
     round_count: u64,
     next_round_at: MonotonicTime,
     rollback_evidence: Option<String>,
@@ -92,6 +93,7 @@ impl Liveness {
             is_stalled: false,
             network: NetworkHealth::default(),
             shedding: LeaderShedding::default(),
+            wall_clock: LocalWallClock::default(),
             round_count: 0,
             next_round_at: MonotonicTime::default(),
             rollback_evidence: None,
@@ -132,6 +134,9 @@ impl Liveness {
         let grantor =
             self.is_started().then_some(Grantor { last_epoch: &mut self.last_epoch, is_network_healthy });
         if let Some(peer) = self.peers.get_mut(&heartbeat.from) {
+            if peer.detect_stopped_clock(now, heartbeat) {
+                self.wall_clock.record_pause(now);
+            }
             peer.handle_heartbeat(now, heartbeat, self.position.incarnation.nonce, grantor);
         }
     }
@@ -187,8 +192,8 @@ impl Liveness {
                 .record_round(self.workers.iter().any(|worker| worker.is_overloaded), &self.view.peers);
             output.heartbeats = self.build_heartbeats(now);
         }
+        self.wall_clock.record_reading(now);
         let mut view = self.build_view();
-        view.wall_clock.record_reading(now);
         if view.is_draining {
             view.drain_started_at.get_or_insert(now.monotonic);
         }
@@ -285,7 +290,7 @@ impl Liveness {
             local_delay: self.network.local_delay,
             disk: self.get_disk_condition(),
             processor: self.shedding.condition,
-            wall_clock: self.view.wall_clock,
+            wall_clock: self.wall_clock,
             peers: self.peers.values().map(Peer::get_view).collect(),
         }
     }

@@ -8,7 +8,7 @@ mod loss;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use zonemeta_protocol::{MonotonicTime, NodeId};
+use zonemeta_protocol::{MonotonicTime, NodeId, Now};
 
 use self::delay::DelayEstimator;
 use self::detector::{FailureDetector, MAX_FAILURE_TIMEOUT};
@@ -17,6 +17,7 @@ use self::loss::{LossWindow, is_loss_heavy};
 use crate::heartbeat::Echo;
 use crate::network_health::LOSSY_GAP_COUNT;
 use crate::tracker::STARTUP_ROUND_COUNT;
+use crate::wall_clock::{ClockOffset, EchoedHeartbeat};
 use crate::{
     DATA_TIMEOUT, DRIFT_MARGIN, Heartbeat, Incarnation, PEER_RETENTION, PeerView, ProbeReport,
     SUPPORT_DURATION, Support, Witness, WitnessList,
@@ -57,6 +58,9 @@ pub(crate) struct Peer {
     /// The fields that heartbeats set. [`Peer::get_view`] derives the others.
     view: PeerView,
     arrival: Option<Arrival>,
+    /// The latest of `view.incarnation`, until it has shown a pause.
+    echoed_heartbeat: Option<EchoedHeartbeat>,
+    clock_offset: ClockOffset,
     duplicates: DuplicateDetector,
     grant: Option<Grant>,
     /// Whether the peer gets no support although it is live, so that its followers elect other leaders.
@@ -85,6 +89,8 @@ impl Peer {
         Peer {
             view: PeerView { node_id, added_at: now, witnesses, ..PeerView::default() },
             arrival: None,
+            echoed_heartbeat: None,
+            clock_offset: ClockOffset::default(),
             duplicates: DuplicateDetector::default(),
             grant: None,
             is_support_withheld: false,
@@ -207,6 +213,13 @@ impl Peer {
         }
     }
 
+    /// Returns whether `heartbeat` shows that the local monotonic clock has stopped. Each echo shows that at most once, so the
+    /// drift of a peer that has stopped receiving does not repeat it. Call before [`Peer::handle_heartbeat`].
+    pub fn detect_stopped_clock(&mut self, now: MonotonicTime, heartbeat: &Heartbeat) -> bool {
+        self.view.incarnation == Some(heartbeat.sender.incarnation)
+            && self.echoed_heartbeat.take_if(|echoed| echoed.precedes_pause(now, heartbeat.sent_at)).is_some()
+    }
+
     /// The caller has checked the witnesses in `heartbeat`. `nonce` is the local incarnation's. `grantor` is
     /// `None` until the node has started.
     pub fn handle_heartbeat(
@@ -234,10 +247,13 @@ impl Peer {
             }
             (self.view.incarnation, self.view.returned_at) = (Some(incarnation), None);
             (self.view.contacted_at, self.detector) = (Some(now), FailureDetector::default());
-            self.frame_received_at = now;
+            (self.frame_received_at, self.view.wall_clock.steady_since) = (now, now);
         }
         if echo.sent_at > self.view.echoed_time {
             (self.view.echoed_time, self.view.echoed_at) = (echo.sent_at, now);
+            // A step of the peer's wall clock inflates `hold_time`.
+            let received_at = heartbeat.sent_at - echo.hold_time.min(now - echo.sent_at);
+            self.echoed_heartbeat = Some(EchoedHeartbeat { sent_at: echo.sent_at, received_at });
             let host_delay = echo.hold_time.saturating_add(heartbeat.socket_delay);
             self.delay.record_round_trip(now, (now - echo.sent_at).saturating_sub(host_delay));
         }
@@ -313,13 +329,17 @@ impl Peer {
     /// The peer read its clock after it had held `echo`, and before `heartbeat` reached the socket. A pause of this node
     /// can put any time between that and `now`.
     fn measure_wall_offset(&mut self, now: MonotonicTime, heartbeat: &Heartbeat, echo: Echo) {
+        let sample = &mut self.view.wall_clock;
+        if self.clock_offset.detect_step(Now { monotonic: heartbeat.sent_at, wall_ms: heartbeat.wall_ms }) {
+            sample.steady_since = now;
+        }
         let max_age = (now - echo.sent_at).saturating_sub(echo.hold_time);
         // A step of the wall clock inflates `socket_delay`.
         let min_age = heartbeat.socket_delay.min(max_age);
         if max_age - min_age <= MAX_FAILURE_TIMEOUT {
             let sent_at_ms = (now.0 - min_age.as_nanos() as u64) / 1_000_000;
-            let offset_ms = (heartbeat.wall_ms as i64).saturating_sub(sent_at_ms as i64);
-            self.view.wall_clock = crate::WallClockSample { offset_ms, read_after: echo.sent_at };
+            sample.offset_ms = (heartbeat.wall_ms as i64).saturating_sub(sent_at_ms as i64);
+            sample.read_after = echo.sent_at;
         }
     }
 

@@ -1,5 +1,7 @@
 //! The dates of changes while clocks are wrong or stopped.
 
+use std::time::Duration;
+
 use zonemeta_protocol::{
     BucketSettings, Change, ChangeLogReply, ChangeLogRequest, FeedSettings, LifecycleRule,
     MAX_CHANGE_PAGE_BYTES, NodeId, Position, Rejection, Reply, ShardRequest, build_uuid, iter_logged_changes,
@@ -9,6 +11,7 @@ use crate::harness::*;
 
 const DAY_MS: i64 = 86_400_000;
 const MAX_ERROR_MS: u64 = 100;
+const PAUSE: Duration = Duration::from_secs(20);
 
 /// Returns a position in a bucket with a feed and `lifecycle_rules`.
 fn turn_on_feed(cluster: &mut Cluster, lifecycle_rules: Vec<LifecycleRule>) -> Position {
@@ -118,7 +121,18 @@ fn known_issue_reject_logged_writes_and_expire_nothing_between_two_distant_clock
     assert_dated_within_call(&mut cluster, request);
 }
 
-/// A guest agent corrects the wall clocks, and the write arrives before the next heartbeats.
+/// A guest agent corrects the wall clocks.
+fn pause_monotonic_clocks(cluster: &mut Cluster, node_ids: &[NodeId]) {
+    for &node_id in node_ids {
+        let conditions = &mut cluster[node_id].conditions;
+        (conditions.is_paused, conditions.pause_stops_clocks) = (true, true);
+        conditions.wall_offset_ms += 5000;
+    }
+    cluster.run_for(5 * SECOND);
+    node_ids.iter().for_each(|&node_id| cluster[node_id].conditions.is_paused = false);
+}
+
+/// The write arrives before the next heartbeats.
 #[test]
 fn date_write_correctly_after_a_pause_of_all_monotonic_clocks() {
     let rules = vec![LifecycleRule { expire_after_s: Some(86_400), ..Default::default() }];
@@ -127,14 +141,82 @@ fn date_write_correctly_after_a_pause_of_all_monotonic_clocks() {
         let position = turn_on_feed(&mut cluster, rules);
         cluster[nodes[0]].conditions.wall_offset_ms = leader_error_ms;
         cluster.run_for(SECOND);
-        for node_id in nodes {
-            let conditions = &mut cluster[node_id].conditions;
-            (conditions.is_paused, conditions.pause_stops_clocks) = (true, true);
-            conditions.wall_offset_ms += 5000;
-        }
-        cluster.run_for(5 * SECOND);
-        nodes.into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = false);
+        pause_monotonic_clocks(&mut cluster, &nodes);
         let request = build_old_put(&mut cluster, &position);
         assert_dated_within_call(&mut cluster, request);
     }
+}
+
+/// The net change of the leader's wall clock against its monotonic clock is negative.
+#[test]
+fn date_write_correctly_after_a_backward_step_and_a_shorter_pause() {
+    let (mut cluster, nodes) = Cluster::start();
+    let position = turn_on_feed(&mut cluster, Vec::new());
+    cluster[nodes[0]].conditions.wall_offset_ms = -DAY_MS;
+    pause_monotonic_clocks(&mut cluster, &nodes);
+    let request = build_old_put(&mut cluster, &position);
+    assert_dated_within_call(&mut cluster, request);
+}
+
+/// The absent voter's clock agrees with the leader's, and the follower's step looks like an error.
+#[test]
+fn date_write_correctly_if_only_the_follower_corrects_its_clock_after_a_pause_with_one_voter_down() {
+    let (mut cluster, [leader, absent, follower]) = Cluster::start();
+    let position = turn_on_feed(&mut cluster, Vec::new());
+    cluster[absent].power_off();
+    cluster.run_for(5 * SECOND);
+    pause_monotonic_clocks(&mut cluster, &[leader, follower]);
+    cluster[leader].conditions.wall_offset_ms = 0;
+    cluster.run_for(SECOND);
+    let request = ShardRequest::Write(cluster.build_put_at(&position));
+    assert_dated_within_call(&mut cluster, request);
+}
+
+/// Stops a voter, and then pauses the leader's machine with both clocks, which nothing corrects.
+fn pause_leader_during_outage(cluster: &mut Cluster, [leader, absent, _]: [NodeId; 3]) {
+    cluster[absent].power_off();
+    cluster.run_for(5 * SECOND);
+    let conditions = &mut cluster[leader].conditions;
+    (conditions.is_paused, conditions.pause_stops_clocks) = (true, true);
+}
+
+/// The absent voter's clock is extrapolated with the stopped monotonic clock, so it agrees with the stopped wall clock.
+#[test]
+fn date_write_correctly_after_a_pause_of_both_clocks_with_one_voter_down() {
+    for (are_heartbeats_lost, restarts_follower) in [(false, false), (true, false), (true, true)] {
+        let (mut cluster, nodes @ [leader, _, follower]) = Cluster::start();
+        let position = turn_on_feed(&mut cluster, Vec::new());
+        pause_leader_during_outage(&mut cluster, nodes);
+        if are_heartbeats_lost {
+            cluster.network.isolate_node(leader);
+        }
+        if restarts_follower {
+            cluster[follower].kill_process();
+            cluster[follower].power_on();
+        }
+        cluster.run_for(PAUSE);
+        cluster.network.remove_all_rules();
+        cluster[leader].conditions.is_paused = false;
+        if are_heartbeats_lost {
+            cluster.run_for(3 * SECOND);
+        }
+        let request = ShardRequest::Write(cluster.build_put_at(&position));
+        assert_dated_within_call(&mut cluster, request);
+    }
+}
+
+/// To the leader, this write looks like one from a caller whose clock is ahead.
+#[test]
+fn known_issue_date_write_early_before_the_first_heartbeat_after_a_pause_of_both_clocks() {
+    let (mut cluster, nodes @ [leader, ..]) = Cluster::start();
+    let position = turn_on_feed(&mut cluster, Vec::new());
+    pause_leader_during_outage(&mut cluster, nodes);
+    let (paused_at_ms, rule_id) = (get_true_time_ms(&cluster), cluster.network.isolate_node(leader));
+    cluster.run_for(PAUSE);
+    cluster.network.remove_rule(rule_id);
+    cluster[leader].conditions.is_paused = false;
+    let request = ShardRequest::Write(cluster.build_put_at(&position));
+    cluster.call_leader(SHARD, request).unwrap();
+    let change = read_changes(&mut cluster).pop().unwrap();
+    assert!(change.committed_at.0.abs_diff(paused_at_ms) <= MAX_ERROR_MS, "{change:?}");
 }

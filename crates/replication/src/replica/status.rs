@@ -158,11 +158,17 @@ impl Replica {
             let is_outdated = is_outdated(first) || is_outdated(second);
             return MedianClock { is_outdated, ..MedianClock::new(median_ms, median_ms) };
         }
+        // An unnoticed pause would make the absent voter's clock agree with a local one that is behind. Only clocks of
+        // `first` that have run steadily since that sample rule it out.
+        let may_hide_pause = |peer: &PeerView| {
+            local_ms < first_ms && first.wall_clock.steady_since > peer.wall_clock.read_after
+        };
         let absent_clock_ms = iter_voters()
             .filter_map(|voter| context.view.find_peer(voter.id.get_node_id()))
             .find(|peer| {
                 peer.node_id != first.node_id
                     && !is_outdated(peer)
+                    && !may_hide_pause(peer)
                     && is_remote(peer)
                     && find_zone(peer.node_id) != find_zone(first.node_id)
             })
