@@ -206,3 +206,34 @@ fn replace_target_that_failed_after_its_promotion_by_a_later_extra_copy() {
     cluster[leader].power_off();
     assert_writable_within(&mut cluster, 2 * SECOND, 3);
 }
+
+/// The leader and the source commit `EnterJoint`, which the standbys skip. The leader and the standbys commit `LeaveJoint`.
+#[test]
+fn serve_when_only_source_of_move_has_the_entries_before_the_standbys() {
+    let (mut cluster, [leader, source, lagging]) =
+        Cluster::start_with(0, |settings| settings.replication.standby_delay = 3 * SECOND);
+    let standbys = [leader, source].map(|node_id| cluster.add_node(node_id));
+    cluster.put_values(SHARD, 5, 1);
+    let partition = cluster.network.isolate_node(lagging);
+    wait_for_standbys(&mut cluster, standbys.into());
+    let (target, start) = (cluster.add_node(source), cluster.time);
+    start_move(&mut cluster, SHARD, source, target);
+    cluster.wait_until("the target acknowledges its rows", |cluster| {
+        let is_acknowledgement =
+            |header: &Header| header.from == target && header.kind == Kind::AppendResponse;
+        !cluster.list_packets(start, is_acknowledgement).is_empty()
+    });
+    cluster.network.hold_packets(move |header| {
+        header.from == leader
+            && [lagging, target].contains(&header.to)
+            && [Kind::Append, Kind::SnapshotOffer, Kind::Tail].contains(&header.kind)
+    });
+    cluster.wait_until("the source has lost its vote", |cluster| {
+        !cluster.find_replica(source, SHARD).unwrap().voters.contains(&source)
+    });
+    cluster.put_value(SHARD, LOWER_KEY, 2);
+    cluster.network.remove_rule(partition);
+    cluster.run_for(2 * SECOND);
+    [leader, standbys[0]].into_iter().for_each(|node_id| cluster[node_id].power_off());
+    assert_writable_within(&mut cluster, 5 * SECOND, 3);
+}

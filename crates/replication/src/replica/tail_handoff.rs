@@ -3,6 +3,8 @@
 //! The voter with the tail cannot lead, and votes for no shorter log. The complete voter therefore copies its log, as
 //! if a delayed append of that log's last leader had arrived. It acknowledges nothing, so nothing commits by it.
 //!
+//! The source of a move cannot lead either once it has lost its vote. It passes on the entries that the standbys have skipped.
+//!
 //! A leader with a damaged block can send no snapshot, and needs another replica at its applied entry for the repair.
 //! It has the committed entries of tails and standbys passed on in the same way.
 
@@ -30,7 +32,7 @@ pub(crate) struct TailEntries {
     pub entries: Vec<StoredEntry>,
 }
 
-/// The log of an incomplete replica or of a standby.
+/// The log of an incomplete replica, a replaced voter or a standby.
 pub(crate) struct TailSource<'a> {
     pub log: &'a LogStore,
     pub vote_state: VoteState,
@@ -95,7 +97,7 @@ impl Replica {
     /// Announces the end of an unelectable replica's log while it has no leader. A voter that lacks that entry may not
     /// be current, and then sends no pre-vote to answer. Returns whether it announces.
     pub(super) fn tick_tail_handoff(&mut self, context: &mut ReplicaContext) -> bool {
-        if self.data.is_complete() || self.leadership.is_some() || self.election.get_bound_leader().is_some()
+        if !self.has_log_to_pass() || self.leadership.is_some() || self.election.get_bound_leader().is_some()
         {
             return false;
         }
@@ -104,6 +106,15 @@ impl Replica {
             self.share_tail(context);
         }
         self.has_live_quorum(context)
+    }
+
+    /// Whether this replica cannot lead, and may have committed entries that a quorum lacks. With standbys, `LeaveJoint` can
+    /// commit while only the leader and the replaced voter have the entries up to `EnterJoint`.
+    fn has_log_to_pass(&self) -> bool {
+        let membership = &self.header.membership;
+        let is_replaced =
+            membership.promotion.is_some_and(|promotion| promotion.replaced == self.header.replica_id);
+        !self.data.is_complete() || is_replaced && membership.are_standbys_voting()
     }
 
     /// Has the followers and the standbys bring a complete replica to this leader's applied entry, without its rows.
@@ -130,7 +141,7 @@ impl Replica {
     }
 
     pub(super) fn announce_tail(&self, context: &mut ReplicaContext, to: ReplicaId) {
-        if !self.data.is_complete() {
+        if self.has_log_to_pass() {
             self.send_body(context, to, self.get_tail_source().build_announcement());
         }
     }
