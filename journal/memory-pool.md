@@ -14,7 +14,7 @@ Only the last was built. [The manual](../docs/design/memory.md) has its rules.
 
 ## Decisions
 
-- **The engine and the log stay outside.** Neither can give memory back on demand, and replication must not wait for requests. Their worst case is subtracted, which leaves 271 MiB at a limit of 512.
+- **The engine and the log stay outside.** Neither can give memory back on demand, and replication must not wait for requests. Their worst case is subtracted, which leaves 271 MiB at a limit of 512, of which huge pages later took 22.
   The old shares of requests were 273 MiB there, so they became the maximums of their classes, and a node with a small catalog admits what it did.
 - **Fairness stays with each user.** A caller's seven eighths, a connection's quarter and a flow's equal share are now fractions of what the class could hold at present, and so shrink together.
 - **A worker reserves in chunks.** It compares its own total with its reservation for each request, and writes to the pool once per 128 KiB. An HTTP request changes the counters of its caller and its class, as it did before.

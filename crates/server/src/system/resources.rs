@@ -303,11 +303,11 @@ mod tests {
         }
     }
 
-    /// A worker admits up to 32 MiB of reads and 16 MiB of writes in any pool.
+    /// A worker admits up to 32 MiB of reads and 16 MiB of writes, however large the pool is.
     #[test]
-    fn leave_one_worker_of_512_mib_its_full_budgets_beside_100_000_bucket_names() {
+    fn leave_one_worker_of_512_mib_its_full_budgets_beside_50_000_bucket_names() {
         let memory = build_limited_settings(512).0.memory;
-        let _catalog = memory.get_account(MemoryClass::Catalog).reserve_bytes(100_000 << 11);
+        let _catalog = memory.get_account(MemoryClass::Catalog).reserve_bytes(50_000 << 11);
         let _reservations = [(MemoryClass::ShardReads, 32 << 20), (MemoryClass::ShardWrites, 16 << 20)].map(
             |(class, size_bytes)| {
                 assert!(memory.get_account(class).get_available_bytes() >= size_bytes, "{class:?}");
