@@ -17,9 +17,9 @@ const MIN_USED_PAGE_COUNT: usize = REGION_PAGE_COUNT / 2;
 const BUDGET_SHARE_DIVISOR: usize = 8;
 /// A page that starts with this many zeros counts as unused. One that a collapse has added has only zeros.
 const SAMPLE_BYTES: usize = 64;
-const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+const SCAN_INTERVAL: Duration = Duration::from_secs(2);
 /// A fully resident region is sampled in one of this many scans, to find the added pages that have come into use.
-const SCANS_PER_SAMPLE: usize = 32;
+const SCANS_PER_SAMPLE: usize = 16;
 /// A collapse that takes longer than this has copied its region, and the thread then pauses for a multiple of the time.
 const MIN_COPY_TIME: Duration = Duration::from_micros(200);
 const PAUSE_PER_COPY_TIME: u32 = 50;
