@@ -87,6 +87,16 @@ fn undo_a_mass_delete_and_overwrite_and_change_nothing_else() {
         1
     );
     assert_eq!(get_volume(&client, "photos", "u2/0"), Some(1));
+
+    // Without the changes, --delete-newer takes its keys from a scan of the cluster.
+    run_line(&cluster, "bucket create later").expect_success();
+    let other_keys = [("photos", "u3/new"), ("history", "u2/new"), ("later", "u2/new")];
+    other_keys.into_iter().for_each(|(bucket, key)| _ = put_volume(&client, bucket, key, 2));
+    let expected = read_contents(&cluster);
+    put_volume(&client, "photos", "u2/new", 2);
+    let summary = run_line(&cluster, &format!("{restore} --assume-bytes-exist --delete-newer")).expect_json();
+    assert_eq!([&summary["deleted_count"], &summary["restored_count"]], [1, 0]);
+    assert_eq!(read_contents(&cluster), expected);
 }
 
 #[test]
