@@ -50,6 +50,20 @@ In seed 193, the leader's wall clock stepped back 2 ms before a shorter pause, s
 **Not fixed.** Until the first heartbeat, a request from the pause looks like one from a caller whose clock is ahead. To exclude the error, each write whose ID is ahead would have to wait for a heartbeat, about 100 ms.
 Dating it by its ID instead would let any caller move the shard's dates by five minutes. Neither was built.
 
+## Real processes
+
+Three nodes took about 60 HTTP puts a second, into buckets with a feed, with and without a rule of 4 s. One node's wall clock stepped by 3 s, a minute or a day in either direction, before and during another's outage.
+An uncommitted patch added the offset, because the nodes read their clocks without libc, where libfaketime would act.
+
+With three nodes, and with a clock that was wrong before the outage, every date was within 10 ms of its call. Nothing expired early in any run. But a node with one peer kept its last correction of request IDs:
+
+| During the outage | Effect at that node |
+|---|---|
+| Its wrong clock was corrected, as the runbook says | It rejected every write until the third node returned |
+| Its clock stepped | Its request IDs confirmed the wrong clock, so changes were dated a minute early or late, and a step of a day rejected every write |
+
+It now keeps the last median against its monotonic clock, and breaks a tie with that.
+
 ## Tests
 
 `dates::` in the node's scenarios, and `date_no_change_before_its_request_if_two_clocks_disagree`.

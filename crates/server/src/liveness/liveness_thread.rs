@@ -9,7 +9,7 @@ use zonemeta_transport::read_clocks;
 use crate::host::Host;
 use crate::lifecycle::termination::Terminator;
 use crate::liveness::heartbeat_socket::HeartbeatSocket;
-use crate::monitoring::clock_error::measure_clock_error;
+use crate::monitoring::clock_error::ClockErrorEstimator;
 
 /// Runs ahead of saturated workers. A real-time policy would let a flood of datagrams starve them.
 const NICE_VALUE: i32 = -15;
@@ -27,6 +27,7 @@ pub(crate) fn run_liveness(
     let handle_reports = |liveness: &mut Liveness| {
         reports.try_iter().for_each(|report| liveness.handle_report(read_clocks(), report));
     };
+    let mut clock_error = ClockErrorEstimator::default();
     loop {
         socket.receive_heartbeats(|heartbeat| {
             handle_reports(&mut liveness);
@@ -47,7 +48,7 @@ pub(crate) fn run_liveness(
         }
         socket.send_heartbeats(&output.heartbeats);
         if !output.heartbeats.is_empty() {
-            measure_clock_error(read_clocks(), &liveness.get_view(), host.get_metrics());
+            clock_error.measure_error(read_clocks(), &liveness.get_view(), host.get_metrics());
             let queueing_delay = liveness.get_view().local_delay;
             host.get_metrics().network_delay.set(queueing_delay.as_millis() as i64);
         }
