@@ -62,7 +62,8 @@ With three nodes, and with a clock that was wrong before the outage, every date 
 | Its wrong clock was corrected, as the runbook says | It rejected every write until the third node returned |
 | Its clock stepped | Its request IDs confirmed the wrong clock, so changes were dated a minute early or late, and a step of a day rejected every write |
 
-It now keeps the last median against its monotonic clock, and breaks a tie with that.
+It now keeps the last median against its monotonic clock, and breaks a tie with that. In one run of each case, a step then failed at most one put, and no put had a `committed_at` outside its call.
+A leader whose clock steps forward during the outage still gives a bucket without rules that time as `modified_at`, and expiry waits while the two clocks disagree.
 
 ## Tests
 

@@ -205,6 +205,26 @@ fn date_write_correctly_after_a_pause_of_both_clocks_with_one_voter_down() {
     }
 }
 
+/// The record becomes due by the leader's clocks, which would date its expiry early.
+#[test]
+fn date_no_expiry_by_a_stopped_clock_with_one_voter_down() {
+    let (mut cluster, nodes @ [leader, ..]) = Cluster::start();
+    let rule = LifecycleRule { expire_after_s: Some(10), ..Default::default() };
+    let position = turn_on_feed(&mut cluster, vec![rule]);
+    let request = ShardRequest::Write(cluster.build_put_at(&position));
+    assert_dated_within_call(&mut cluster, request);
+    pause_leader_during_outage(&mut cluster, nodes);
+    cluster.run_for(PAUSE);
+    cluster[leader].conditions.is_paused = false;
+    cluster.run_for(15 * SECOND);
+
+    let corrected_at_ms = get_true_time_ms(&cluster);
+    cluster[leader].conditions.wall_offset_ms = PAUSE.as_millis() as i64;
+    cluster.run_for(3 * SECOND);
+    let changes = read_changes(&mut cluster);
+    assert!(changes.len() == 2 && changes[1].committed_at.0 >= corrected_at_ms, "{changes:?}");
+}
+
 /// To the leader, this write looks like one from a caller whose clock is ahead.
 #[test]
 fn known_issue_date_write_early_before_the_first_heartbeat_after_a_pause_of_both_clocks() {
