@@ -19,7 +19,7 @@ The core emits `Effect::Resolve`, and puts one peer per address at the name's po
 | When is a name resolved again? | At each dial, every 250 ms while a peer fails, and every 30 s of traffic | The process's cache expires after 2 s. At that interval, 3,000 healthy clients would make 1,500 lookups per second |
 | An address leaves the name | Its peer stays while it is the current one or has unanswered calls | Closing it gives a bucket's deletion an unknown outcome, and a name server that returns varying subsets would cause a handshake each time |
 | A former address is dialed | The host refuses, by the cached result | Another cluster at that address would fail the call with an error that nobody retries |
-| Has a name refused the handshake? | Yes if one address has, and the others are closed | Requiring all would turn a wrong CA into a timeout wherever `localhost` has an unused `::1` |
+| Has a name refused the handshake? | Yes if one address has, and the others are closed and have never answered | Requiring all would turn a wrong CA into a timeout wherever `localhost` has an unused `::1`. The first version ignored earlier answers: while the name also led to another cluster, a proxy's restart of 1 s failed 177 puts with `invalid_argument` |
 
 A registered node keeps one peer, because its name leads to one host. TLS is unchanged: a native client verifies `node.zonemeta.invalid` and the cluster, at any address.
 

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, future, stream};
 use zonemeta_protocol::{
-    BucketId, BucketLayout, BucketState, ClusterMap, ControlRequest, Error, ErrorCode, MissedSplit, NodeId,
-    OldRowsOrder, Operation, Position, PositionRange, RecoveryEpoch, RecoveryFences, RecoveryOrder,
-    RecoveryState, ReplicaStatus, Reply, RequestBody, ShardDescriptor, ShardId, ShardRequest,
+    BucketCommand, BucketId, BucketLayout, BucketRequest, ClusterMap, ControlRequest, Error, ErrorCode,
+    MissedSplit, NodeId, OldRowsOrder, Operation, Position, PositionRange, RecoveryEpoch, RecoveryFences,
+    RecoveryOrder, RecoveryState, ReplicaStatus, Reply, RequestBody, ShardDescriptor, ShardId, ShardRequest,
 };
 
 pub use self::fencing::RecoveryInventory;
@@ -465,9 +465,8 @@ pub fn build_reconciliation_probe(shard_id: ShardId, start: Position) -> Operati
         return ControlRequest::BeginDeletion { name: "probe".into(), bucket_id, last_attempt: 0 }.into();
     }
     let layout = BucketLayout::new(bucket_id, 1);
-    let request =
-        ShardRequest::SetBucketState { position: start, layout, attempt: 0, state: BucketState::Open };
-    Operation::CallShard { shard_id, request: Box::new(request) }
+    let request = BucketRequest { position: start, layout, command: BucketCommand::ExtendRetention };
+    Operation::CallShard { shard_id, request: Box::new(request.into()) }
 }
 
 #[cfg(test)]

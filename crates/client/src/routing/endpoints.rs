@@ -37,15 +37,17 @@ impl Router {
         self.wait_for_search(key)
     }
 
-    /// A host name has refused if one of its addresses has, and the others are closed, as `::1` of `localhost` often is.
+    /// A host name has refused if one of its addresses has, and the others are closed and have never answered, like an
+    /// unused `::1` of `localhost`. One that has answered may only be restarting.
     pub(super) fn have_all_endpoints_refused(&self) -> bool {
         let Some(route) = self.routes.find_effective_route(RouteKey::AnyNode) else { return false };
         let members = route.members.iter().map(|&peer| &self.peers[peer]);
-        let refusing_members = members.clone().filter(|peer| peer.get_refusal().is_some());
-        members.into_iter().all(|peer| match peer.disconnect.as_deref() {
+        let refusing_members = members.filter(|peer| peer.get_refusal().is_some());
+        route.members.iter().all(|&peer| match self.peers[peer].disconnect.as_deref() {
             Some(Disconnect::Refused(_)) => true,
-            Some(Disconnect::NeverConnected(_)) if peer.name_index.is_some() => {
-                refusing_members.clone().any(|other| other.name_index == peer.name_index)
+            Some(Disconnect::NeverConnected(_)) if self.peers[peer].name_index.is_some() => {
+                self.peers.get_zone_answer_time(peer) == MonotonicTime::default()
+                    && refusing_members.clone().any(|other| other.name_index == self.peers[peer].name_index)
             }
             _ => false,
         })

@@ -3,6 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+
 use crate::harness::*;
 use crate::proxies::serve_get;
 
@@ -304,6 +308,16 @@ fn pass_over_hung_addresses_of_one_name() {
 }
 
 #[test]
+fn serve_first_call_at_second_address_while_first_is_hung() {
+    let mut harness = create_client(3);
+    harness.silent_nodes.extend([1, 3]);
+    harness.submit(build_get());
+    let sent = std::iter::from_fn(|| harness.wait_for_request()).find(|sent| sent.node == 2);
+    harness.answer(&sent.expect("the second address is dialed"), Ok(Reply::Proxy));
+    serve_get(&mut harness, 2);
+}
+
+#[test]
 fn leave_failed_address_after_its_name_gains_another() {
     for (is_silent, update_delay_ms) in [(true, 1_000), (true, 7_000), (false, 1_000), (false, 7_000)] {
         for addresses in [vec![1, 2], vec![2]] {
@@ -388,6 +402,27 @@ fn report_refused_handshake_although_other_addresses_of_name_are_closed() {
 }
 
 #[test]
+fn wait_for_restart_of_own_proxy_although_other_address_of_name_refuses() {
+    let mut harness = connect_client(2);
+    harness.silent_nodes.extend(1..=2);
+    harness.disconnect_node(1);
+    harness.submit(build_get());
+    for _ in 0..1_000 {
+        while let Some((id, proxy)) = harness.connections.pop_first() {
+            let disconnect = match proxy {
+                1 => Disconnect::NeverConnected("closed".into()),
+                _ => Disconnect::Refused(Error::invalid_argument("another cluster")),
+            };
+            harness.disconnect(id, disconnect);
+        }
+        harness.advance_time(1);
+    }
+    harness.requests.clear();
+    harness.silent_nodes.remove(&1);
+    serve_get(&mut harness, 1);
+}
+
+#[test]
 fn fetch_map_from_new_address_of_name_after_all_nodes_are_replaced() {
     let mut harness = Harness::new();
     harness.resolved_proxies = vec![8, 9];
@@ -396,4 +431,94 @@ fn fetch_map_from_new_address_of_name_after_all_nodes_are_replaced() {
     let sent = std::iter::from_fn(|| harness.wait_for_request()).find(|sent| sent.node == 9);
     let body = sent.expect("the new address is dialed").request.body;
     assert!(matches!(body, RequestBody::GetMap { .. } | RequestBody::GetShards { .. }), "body is {body:?}");
+}
+
+/// Changes the name's addresses, or the state of one proxy.
+fn inject_random_fault(harness: &mut Harness, random: &mut StdRng) {
+    let proxy = random.random_range(1..=12);
+    match random.random_range(0..7) {
+        0 | 1 => {
+            let address_count = random.random_range(0..4);
+            harness.resolved_proxies = (1..=12).sample(random, address_count);
+        }
+        2 => _ = harness.silent_nodes.remove(&proxy) || harness.silent_nodes.insert(proxy),
+        3 => _ = harness.cut_off_proxies.remove(&proxy) || harness.cut_off_proxies.insert(proxy),
+        fault_index => {
+            let Some(&connection) = harness.connections.keys().choose(random) else { return };
+            if fault_index == 4 {
+                // The address belongs to another cluster, so no request has left on this connection.
+                harness.requests.retain(|sent| sent.connection != connection);
+                let error = Error::invalid_argument("the address belongs to another cluster");
+                harness.disconnect(connection, Disconnect::Refused(error));
+            } else {
+                harness.disconnect(connection, Disconnect::Lost);
+            }
+        }
+    }
+}
+
+/// Answers the requests at the proxies that are not silent. Returns whether a copy of an operation was executed, or may be.
+fn answer_at_running_proxies(harness: &mut Harness, random: &mut StdRng) -> bool {
+    let mut may_be_executed = false;
+    for sent in std::mem::take(&mut harness.requests) {
+        let is_operation = matches!(sent.request.body, RequestBody::Execute(_));
+        if !harness.connections.contains_key(&sent.connection) {
+            may_be_executed |= is_operation;
+        } else if harness.silent_nodes.contains(&sent.node) || random.random_bool(0.5) {
+            harness.requests.push_back(sent);
+        } else if !is_operation {
+            harness.answer(&sent, Ok(Reply::Proxy));
+        } else if harness.cut_off_proxies.contains(&sent.node) {
+            harness.answer(&sent, Err(PROXY_REFUSAL));
+        } else {
+            may_be_executed = true;
+            harness.answer(&sent, Ok(Reply::Executed(Box::new(Ok(Output::Done)))));
+        }
+    }
+    may_be_executed
+}
+
+/// Returns the error code of `write`, and whether a proxy has executed it or still may.
+fn run_write_with_faults(
+    harness: &mut Harness,
+    random: &mut StdRng,
+    write: Operation,
+) -> (Option<ErrorCode>, bool) {
+    let timeout_ms = random.random_range(100..2_000);
+    harness.submit_with_options(write, Options::with_timeout(Duration::from_millis(timeout_ms)));
+    let (deadline_ms, mut may_be_executed) = (harness.now_ms + timeout_ms + 20, false);
+    while harness.results.is_empty() {
+        assert!(harness.now_ms < deadline_ms, "the write outlasts timeout_ms={timeout_ms}");
+        if random.random_bool(0.2) {
+            inject_random_fault(harness, random);
+        }
+        may_be_executed |= answer_at_running_proxies(harness, random);
+        harness.advance_time(20);
+    }
+    // The next write must not take these copies for its own.
+    for sent in std::mem::take(&mut harness.requests) {
+        may_be_executed |= matches!(sent.request.body, RequestBody::Execute(_));
+        harness.disconnect(sent.connection, Disconnect::Lost);
+    }
+    (harness.results.pop_front().unwrap().0.err().map(|error| error.code), may_be_executed)
+}
+
+#[test]
+fn report_no_executed_write_as_rejected_while_addresses_change_at_random() {
+    let mut results = BTreeSet::new();
+    for seed in 0..200 {
+        let (mut harness, mut random) = (create_client(3), StdRng::seed_from_u64(seed));
+        let writes = [build_put(None), Operation::DeleteBucket { bucket: BUCKET.into() }];
+        for write in writes.into_iter().cycle().take(100) {
+            let (code, may_be_executed) = run_write_with_faults(&mut harness, &mut random, write);
+            let is_rejected = code.is_some_and(|code| code != ErrorCode::OutcomeUnknown);
+            assert!(!(is_rejected && may_be_executed), "code is {code:?} with seed={seed}");
+            results.insert(code.map_or("ok", ErrorCode::as_str));
+            // The low half of a connection's ID is the index of its peer.
+            let peer_indexes = BTreeSet::from_iter(harness.connections.keys().map(|id| id.0 as u32));
+            assert_eq!(peer_indexes.len(), harness.connections.len(), "a connection leaks with seed={seed}");
+            assert!(peer_indexes.last() < Some(&16), "peer_indexes is {peer_indexes:?} with seed={seed}");
+        }
+    }
+    assert_eq!(results, ["invalid_argument", "ok", "outcome_unknown", "retry_later"].into());
 }
