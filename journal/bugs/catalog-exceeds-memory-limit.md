@@ -43,3 +43,21 @@ These are the peak MiB of the controller's leader with all the names that the li
 **Fix.** The names and the requests reserve from [one pool](../memory-pool.md), so only a node with a large catalog admits fewer requests.
 
 **Test.** `fit_every_class_and_any_catalog_beside_the_engine_and_the_log` checks the sum.
+
+## With the pool
+
+A model-run review filled the catalog of three nodes of 256 MiB (49,152 names). For 22 s, about 90 callers then sent the controller's leader puts of 10,000 locations,
+batches, listings and small requests, over HTTP, gRPC and the native protocol. Each figure is one run on a busy machine, and includes 33 MiB of mapped files.
+
+| The leader's peak | MiB |
+|---|--:|
+| After the creations | 177 |
+| Under that load | **257** |
+| With 1,500 idle HTTP connections too | **292** |
+
+**Cause.** The catalog leaves 4 MiB to borrow. Connections are never refused, and each class admits its largest request in any case: a batch and its response took 17 and 18 MiB.
+Refusing connections by the pool would let a full catalog deny every caller an answer, so it was not built. `known_issue_overdraw_pool_with_full_catalog_and_http_connections` checks the sum.
+
+**A related fault.** With those connections, none of 11,943 large puts got past the limit on bodies. A body could use its class's guarantee only as its caller's only one, and a busy caller always has another.
+It now can while the caller's others are within their limit (`read_largest_body_beside_another_of_its_caller_in_an_exhausted_pool`). In one more run, nine did, one at a time.
+Eight of them then waited for memory behind the batches until they were refused, and one committed. The peak was 286 MiB.

@@ -195,6 +195,18 @@ pub(crate) mod tests {
         reader.read_body(&caller, build_body(UNRESERVED_BYTES)).await.unwrap();
     }
 
+    #[tokio::test]
+    async fn read_largest_body_beside_another_of_its_caller_in_an_exhausted_pool() {
+        let pool = MemoryPool::new(0, 192 << 20);
+        let [bodies, requests] =
+            [MemoryClass::HttpBodies, MemoryClass::HttpRequests].map(|class| pool.get_account(class).clone());
+        let (reader, caller) = (BodyReader::new(bodies, requests), Arc::default());
+        let _first = reader.read_body(&caller, build_body(100 << 10)).await.unwrap();
+        let _largest = reader.read_body(&caller, build_body(MAX_REQUEST_BYTES)).await.unwrap();
+        let failure = reader.read_body(&caller, build_body(100 << 10)).await.unwrap_err();
+        assert_eq!(failure.error.code, ErrorCode::RetryLater);
+    }
+
     fn build_body(size_bytes: usize) -> Body {
         Body::from(vec![b' '; size_bytes])
     }

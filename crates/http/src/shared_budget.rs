@@ -100,13 +100,14 @@ impl Reservation<'_> {
         self.memory.merge_reservation(&mut other.memory);
     }
 
-    /// A caller's only reservation may also grow where the account guarantees that.
+    /// It may also grow where the account guarantees that, while its caller's other reservations are within their limit.
     pub fn raise_size(&mut self, size_bytes: usize) -> Result<(), ReachedLimit> {
         let (budget, own_bytes) = (self.budget, self.memory.get_size_bytes());
         if size_bytes > own_bytes {
             budget.check_capacity(&self.caller, size_bytes - own_bytes).or_else(|reached_limit| {
-                let is_only_one = (budget.select_usage)(&self.caller).load(Ordering::Relaxed) == own_bytes;
-                (is_only_one && budget.account.guarantees_growth(own_bytes))
+                let other_bytes = (budget.select_usage)(&self.caller).load(Ordering::Relaxed) - own_bytes;
+                let limit_bytes = budget.compute_caller_limit(budget.account.get_limit_bytes());
+                (other_bytes <= limit_bytes && budget.account.guarantees_growth(own_bytes))
                     .then_some(())
                     .ok_or(reached_limit)
             })?;

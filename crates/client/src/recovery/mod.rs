@@ -10,7 +10,7 @@ use futures_util::{StreamExt, future, stream};
 use zonemeta_protocol::{
     BucketCommand, BucketId, BucketLayout, BucketRequest, ClusterMap, ControlRequest, Error, ErrorCode,
     MissedSplit, NodeId, OldRowsOrder, Operation, Position, PositionRange, RecoveryEpoch, RecoveryFences,
-    RecoveryOrder, RecoveryState, ReplicaStatus, Reply, RequestBody, ShardDescriptor, ShardId, ShardRequest,
+    RecoveryOrder, RecoveryState, ReplicaStatus, Reply, RequestBody, ShardDescriptor, ShardId,
 };
 
 pub use self::fencing::RecoveryInventory;

@@ -42,7 +42,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Limits the request line and headers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// What an idle connection takes at most.
-const CONNECTION_BYTES: usize = 30 << 10;
+pub(crate) const CONNECTION_BYTES: usize = 30 << 10;
 /// Enough for one connection to overload a thread. Its calls then get `retry_later`, and do not wait at the caller.
 const MAX_STREAM_COUNT: u32 = 4096;
 /// The kernel counts in ticks of at most this length, so it can overstate a delay by that much.

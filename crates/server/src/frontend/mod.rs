@@ -5,7 +5,7 @@
 
 mod backlog;
 mod chunked_stream;
-mod http;
+pub(crate) mod http;
 pub(crate) mod load;
 mod node;
 
@@ -32,7 +32,7 @@ use crate::network::listener::{AcceptedSocket, accept_sockets};
 
 /// The number of HTTP connections follows the memory limit too. Each has this much of the maximum of requests, which only
 /// HTTP/2 or large bodies can therefore reach.
-const REQUEST_BYTES_PER_HTTP_CONNECTION: usize = 16 << 10;
+pub(crate) const REQUEST_BYTES_PER_HTTP_CONNECTION: usize = 16 << 10;
 /// The listeners share a thread with requests, so one round of its scheduler can take 100 ms.
 const ACCEPT_BATCH_SIZE: u32 = 32;
 

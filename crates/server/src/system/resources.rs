@@ -252,6 +252,8 @@ mod tests {
     use zonemeta_memory::{MemoryClass, Reservation};
 
     use super::*;
+    use crate::frontend::REQUEST_BYTES_PER_HTTP_CONNECTION;
+    use crate::frontend::http::CONNECTION_BYTES;
 
     const MEMORY_MIBS: [usize; 9] = [128, 256, 512, 1024, 1500, 1791, 1792, 2500, 4096];
 
@@ -276,30 +278,38 @@ mod tests {
         (settings, options)
     }
 
+    /// Reserves the catalog and the HTTP connections, which are never refused, and then fills every other class.
+    fn assert_memory_limit(memory_mib: usize, has_full_catalog: bool, has_all_connections: bool) {
+        let (settings, options) = build_limited_settings(memory_mib);
+        let connection_count = settings.memory.get_account(MemoryClass::HttpRequests).get_max_bytes()
+            / REQUEST_BYTES_PER_HTTP_CONNECTION;
+        let connections = (settings.memory.get_account(MemoryClass::HttpConnections))
+            .reserve_bytes(usize::from(has_all_connections) * connection_count * CONNECTION_BYTES);
+        let fill_class = |&class: &MemoryClass| {
+            let account = settings.memory.get_account(class);
+            account.reserve_bytes(match class {
+                MemoryClass::Catalog => usize::from(has_full_catalog) * settings.catalog_bytes,
+                _ => account.get_available_bytes(),
+            })
+        };
+        let reservations = Vec::from_iter(MemoryClass::ALL.iter().map(fill_class).chain([connections]));
+        let total_bytes = RESERVED_MEMORY_BYTES
+            + divide_resources(&build_limited_config(memory_mib)).1
+            + options.cache_bytes
+            + 5 * options.buffer_bytes
+            + 2 * settings.retained_log_bytes
+            + reservations.iter().map(Reservation::get_size_bytes).sum::<usize>();
+        assert!(
+            total_bytes <= memory_mib << 20,
+            "the shares take {total_bytes} bytes at memory_mib={memory_mib}"
+        );
+    }
+
     #[test]
     fn fit_every_class_and_any_catalog_beside_the_engine_and_the_log() {
-        for (memory_mib, has_full_catalog) in
-            MEMORY_MIBS.into_iter().flat_map(|mib| [(mib, false), (mib, true)])
-        {
-            let (settings, options) = build_limited_settings(memory_mib);
-            let fill_class = |&class: &MemoryClass| {
-                let account = settings.memory.get_account(class);
-                account.reserve_bytes(match class {
-                    MemoryClass::Catalog => usize::from(has_full_catalog) * settings.catalog_bytes,
-                    _ => account.get_available_bytes(),
-                })
-            };
-            let reservations = Vec::from_iter(MemoryClass::ALL.iter().map(fill_class));
-            let total_bytes = RESERVED_MEMORY_BYTES
-                + divide_resources(&build_limited_config(memory_mib)).1
-                + options.cache_bytes
-                + 5 * options.buffer_bytes
-                + 2 * settings.retained_log_bytes
-                + reservations.iter().map(Reservation::get_size_bytes).sum::<usize>();
-            assert!(
-                total_bytes <= memory_mib << 20,
-                "the shares take {total_bytes} bytes at memory_mib={memory_mib}"
-            );
+        for memory_mib in MEMORY_MIBS {
+            assert_memory_limit(memory_mib, false, false);
+            assert_memory_limit(memory_mib, true, false);
         }
     }
 
@@ -314,6 +324,13 @@ mod tests {
                 memory.get_account(class).reserve_bytes(size_bytes)
             },
         );
+    }
+
+    /// journal/bugs/catalog-exceeds-memory-limit.md has the cause.
+    #[test]
+    #[should_panic(expected = "bytes at memory_mib=256")]
+    fn known_issue_overdraw_pool_with_full_catalog_and_http_connections() {
+        assert_memory_limit(256, true, true);
     }
 
     #[test]
