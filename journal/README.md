@@ -102,7 +102,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Staying writable after a second failure](standbys.md)
 - [Many gRPC calls on one stream](streaming-grpc.md)
 - [The structure review before 0.1.0](structure-review.md)
-- [The redesigns that 0.4.0 lacks](structure-review-0.4.0.md)
+- [Two reviews of the structure of 0.4.0](structure-review-0.4.0.md)
 - [Superseded figures](superseded-figures.md)
 - [Sustained load through a zone's return](sustained-load.md)
 - [A tagged encoding beside the positional one](tagged-encoding.md)
