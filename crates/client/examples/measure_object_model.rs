@@ -148,7 +148,7 @@ async fn main() -> Result<(), Error> {
     measure_rate(&client, "puts", key_count, 2048, |index| build_put(index, 0)).await?;
     for (name, bucket) in [("imports", &imported), ("versioned imports", &versioned)] {
         let record = Record { version: 1, revision: 1, content: build_content(0), ..Record::default() };
-        let import = Mutation::Import(Box::new(ImportedVersion { record, ..Default::default() }));
+        let import = Mutation::Import(ImportedVersion { record, ..Default::default() }.into());
         measure_rate(&client, name, key_count, 2048, |index| build_write(bucket, index, import.clone()))
             .await?;
     }

@@ -191,8 +191,7 @@ impl<'a> RecordRow<'a> {
             is_delete_marker: self.packed.is_delete_marker(),
             restore_deleted: false,
         };
-        Ok(digest::hash_write(Condition::None, &Mutation::Import(Box::new(import)))
-            == self.compute_digest()?)
+        Ok(digest::hash_write(Condition::None, &Mutation::Import(import.into())) == self.compute_digest()?)
     }
 
     pub fn is_imported(&self) -> bool {

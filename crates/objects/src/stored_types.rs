@@ -92,7 +92,10 @@ mod tests {
                 &hash_write(Condition::IfAbsent, &Mutation::Put(build_content(None))),
             ),
             format_sample("delete digest", &hash_write(Condition::None, &Mutation::Delete)),
-            format_sample("import digest", &hash_write(Condition::None, &Mutation::Import(Box::default()))),
+            format_sample(
+                "import digest",
+                &hash_write(Condition::None, &Mutation::Import(Default::default())),
+            ),
         ];
         check_recorded_lines("packed-rows", &lines.into());
     }

@@ -119,7 +119,7 @@ fn import_no_object_that_was_deleted_before_versioning() {
     let uuids = [(); 2].map(|()| shard.generate_uuid());
     get_version(shard.execute_request(build_delete("key", uuids[0])));
     shard.execute_request(build_update(LAYOUT)).unwrap();
-    let import = Mutation::Import(Box::new(ImportedVersion { record, ..Default::default() }));
+    let import = Mutation::Import(ImportedVersion { record, ..Default::default() }.into());
     let answer = shard.execute_request(build_write("key", uuids[1], Condition::None, import));
     assert_eq!(answer, build_answer(WriteOutcome::Failed(WriteFailure::NotImported)));
 }

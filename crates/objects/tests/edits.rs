@@ -67,7 +67,7 @@ impl TestKey {
 
     fn import_record(&mut self, record: Record) {
         let import = ImportedVersion { record, is_delete_marker: false, restore_deleted: true };
-        assert!(self.try_write(Condition::None, Mutation::Import(Box::new(import))));
+        assert!(self.try_write(Condition::None, Mutation::Import(import.into())));
     }
 
     fn get_row_bytes(&self) -> usize {

@@ -19,7 +19,7 @@ fn import_key(shard: &mut Shard, version_base: u64, version: u64) -> Answer {
     let content = ObjectContent { locations: vec![build_location(1)], ..Default::default() };
     let record = Record { version, revision: version, modified_at: Timestamp(2 * START_MS), content };
     let import = ImportedVersion { record, restore_deleted: true, ..Default::default() };
-    write_key(shard, version_base, Mutation::Import(Box::new(import)))
+    write_key(shard, version_base, Mutation::Import(import.into()))
 }
 
 fn fetch_reported_counter(shard: &mut Shard) -> u64 {

@@ -139,7 +139,7 @@ fn restore_lost_fence_and_lost_reopening() {
 fn build_import(shard: &mut Shard, key: &str, version: u64) -> ShardRequest {
     let content = ObjectContent::default();
     let record = Record { version, revision: version, modified_at: Timestamp(START_MS), content };
-    let import = Mutation::Import(Box::new(ImportedVersion { record, ..Default::default() }));
+    let import = Mutation::Import(ImportedVersion { record, ..Default::default() }.into());
     build_write(key, shard.generate_uuid(), Condition::None, import)
 }
 

@@ -107,7 +107,7 @@ fn build_import(version: u64, modified_at_ms: u64) -> Mutation {
         modified_at: Timestamp(modified_at_ms),
         content: ObjectContent::default(),
     };
-    Mutation::Import(Box::new(ImportedVersion { record, ..Default::default() }))
+    Mutation::Import(ImportedVersion { record, ..Default::default() }.into())
 }
 
 #[test]
@@ -220,7 +220,7 @@ fn restore_a_version_whose_bytes_may_be_collected_only_on_request() {
         let record = shard.get_record("key").unwrap();
         let import_record = |shard: &mut Shard, record: &Record, restore_deleted| {
             let import = ImportedVersion { record: record.clone(), is_delete_marker: false, restore_deleted };
-            execute_mutation(shard, "key", is_versioned, Mutation::Import(Box::new(import)))
+            execute_mutation(shard, "key", is_versioned, Mutation::Import(import.into()))
         };
         let (uuid, mutation) = (shard.generate_uuid(), Mutation::DeleteVersion { version: record.version });
         let deletion =
@@ -260,7 +260,7 @@ fn refuse_a_version_that_may_have_been_collected_before_the_upgrade() {
     let mut import_version = |key, version, created_at_ms: u64, restore_deleted| {
         let content = ObjectContent { locations: vec![build_location(1)], ..ObjectContent::default() };
         let record = Record { version, revision: version, modified_at: Timestamp(START_MS), content };
-        let import = Box::new(ImportedVersion { record, is_delete_marker: false, restore_deleted });
+        let import = ImportedVersion { record, is_delete_marker: false, restore_deleted }.into();
         let mut request = build_write(key, shard.generate_uuid(), Condition::None, Mutation::Import(import));
         if let ShardRequest::Write(write) = &mut request {
             write.bucket_created_at_s = (created_at_ms / 1000) as u32;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -114,7 +115,8 @@ pub enum Mutation {
         version: u64,
     },
     Relocate(Relocation),
-    Import(Box<ImportedVersion>),
+    /// A client's task, its call and each sent copy share the record.
+    Import(Arc<ImportedVersion>),
     /// `metadata` becomes that of the completed object.
     CreateUpload {
         #[serde(deserialize_with = "deserialize_metadata")]

@@ -289,7 +289,7 @@ mod tests {
             promoted_record: None,
         });
         let import =
-            Mutation::Import(Box::new(ImportedVersion { is_delete_marker: true, ..Default::default() }));
+            Mutation::Import(ImportedVersion { is_delete_marker: true, ..Default::default() }.into());
         let is_accepted = |delete_times: [[u64; 2]; 2]| {
             let [first, second] =
                 delete_times.map(|times| build_write(&Mutation::DeleteVersion { version: 0 }, times));

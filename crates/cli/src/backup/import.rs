@@ -335,8 +335,7 @@ impl Importer {
             self.wait_for_window(self.in_flight_count - 1, MAX_WINDOW_BYTES)?;
         }
         self.key_counts[key_hash] += 1;
-        let (target, mutation) =
-            (WriteTarget::new(bucket, key), Box::new(Mutation::Import(Box::new(version))));
+        let (target, mutation) = (WriteTarget::new(bucket, key), Box::new(Mutation::Import(version.into())));
         let operation = Operation::WriteToBucket { creation_token, target, mutation };
         self.client.submit(operation.clone(), self.options, line_number, &self.sender);
         self.window.push_back(PendingLine { line_number, size_bytes, key_hash, operation: Some(operation) });

@@ -83,7 +83,7 @@ impl Client {
     ) -> Result<Imported, Error> {
         execute_typed!(
             self,
-            Operation::from_mutation(target, Mutation::Import(Box::new(version))),
+            Operation::from_mutation(target, Mutation::Import(version.into())),
             Output::Imported
         )
     }

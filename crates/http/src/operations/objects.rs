@@ -134,7 +134,7 @@ define_request! {
         let [is_delete_marker, restore_deleted] = [is_delete_marker, restore_deleted].map(|flag| flag == Some(true));
         let import = ImportedVersion { record, is_delete_marker, restore_deleted };
         let target = WriteTarget { bucket, key, condition: Condition::None, request_id };
-        Operation::from_mutation(target, Mutation::Import(Box::new(import)))
+        Operation::from_mutation(target, Mutation::Import(import.into()))
     }
 }
 

@@ -85,11 +85,10 @@ impl Generator {
             2 => Mutation::Relocate(Relocation { version: Some(version), if_revision: revision, locations }),
             3 => {
                 let record = Record { version, revision, modified_at: Timestamp(size), content };
-                Mutation::Import(Box::new(ImportedVersion {
-                    record,
-                    is_delete_marker: self.random.random(),
-                    restore_deleted: true,
-                }))
+                Mutation::Import(
+                    ImportedVersion { record, is_delete_marker: self.random.random(), restore_deleted: true }
+                        .into(),
+                )
             }
             4 => Mutation::CreateUpload { metadata },
             5 => Mutation::PutPart {

@@ -95,7 +95,7 @@ impl Bucket {
     }
 
     pub fn import_version(&mut self, key: &str, import: &ImportedVersion) -> ImportResult {
-        match self.write_key(key, Mutation::Import(Box::new(import.clone()))) {
+        match self.write_key(key, Mutation::Import(import.clone().into())) {
             Ok(Reply::Outcome(WriteOutcome::Committed { .. })) => ImportResult::Imported,
             Ok(Reply::Outcome(WriteOutcome::Failed(WriteFailure::NotImported))) => ImportResult::Skipped,
             Ok(Reply::Outcome(WriteOutcome::Failed(WriteFailure::MayBeCollected))) => ImportResult::Refused,

@@ -186,7 +186,7 @@ fn report_a_deleted_bucket_before_checking_an_import_against_its_options() {
     for (import, option) in
         [(marker, "versioning"), (build_import(1, 2 * MAX_IMPORTED_COUNTER, 1, &[]), "admin advance-epoch")]
     {
-        let (mut bucket, mutation) = (Bucket::new(false, 0), Mutation::Import(Box::new(import)));
+        let (mut bucket, mutation) = (Bucket::new(false, 0), Mutation::Import(import.into()));
         assert_invalid(bucket.write_key(KEY, mutation.clone()), option);
         bucket.delete_bucket();
         assert_eq!(bucket.write_key(KEY, mutation), Err(Rejection::BucketDeleted));

@@ -40,7 +40,7 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
         bucket_created_at_s: 0,
     };
     let record = Record { version: 1, revision: 1, ..Record::default() };
-    let mutation = Mutation::Import(Box::new(ImportedVersion { record, ..Default::default() }));
+    let mutation = Mutation::Import(ImportedVersion { record, ..Default::default() }.into());
     let import = WriteRequest { mutation, ..write.clone() };
     let scan = ScanRequest {
         range,

@@ -214,5 +214,5 @@ impl RestoreJob<'_> {
 }
 
 fn build_import(Version { record, is_delete_marker }: Version) -> Mutation {
-    Mutation::Import(Box::new(ImportedVersion { record, is_delete_marker, restore_deleted: true }))
+    Mutation::Import(ImportedVersion { record, is_delete_marker, restore_deleted: true }.into())
 }
