@@ -182,6 +182,7 @@ fn print_completions(shell: clap_complete::Shell) -> Result<()> {
 
 fn run_on_main_thread(task: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let _cache = zonemeta_memory::ThreadCache::enable_cache();
     let result = runtime.block_on(task);
     // A pending DNS lookup must not delay the exit.
     runtime.shutdown_background();
