@@ -87,10 +87,9 @@ impl RestoreJob<'_> {
         let visit = async |bucket: &RestoredBucket, key, history| {
             self.import_versions(&targets, bucket, key, history).await
         };
-        let partitions = self.reader.get_scanned_partitions().chunks(1).enumerate();
-        let partitions = partitions.filter(|(index, _)| arguments.processes.owns_index(*index));
-        let loads = stream::iter(partitions).map(|(_, partition)| {
-            self.visit_keys(partition, selection.clone(), PassKind::Load(&targets), &visit)
+        let partitions = self.reader.get_scanned_partitions();
+        let loads = stream::iter(arguments.processes.list_spread_indexes(partitions.len())).map(|index| {
+            self.visit_keys(&partitions[index..=index], selection.clone(), PassKind::Load(&targets), &visit)
         });
         loads.buffer_unordered(arguments.processes.concurrency).try_collect::<()>().await?;
         if !arguments.dry_run {
