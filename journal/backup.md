@@ -106,7 +106,6 @@ An import looks the same, so deleting needs `--delete-revived`, and without it t
 The two changes affect different processes, but were not run separately, and the second build also had 30 minutes of unrelated commits. Restores in the source did not gain: 25 to 39 µs before, and 31 to 38 after.
 
 At 19 µs a node's core would restore 52,000 records/s, which leaves no margin over the target and was not observed: one client on a shared core limited every run.
-Versioned buckets still take the slower path. One request for many records, or sorted tables through snapshot staging, are the next steps, and were not built.
 
 ### Packed records in flight
 
@@ -124,6 +123,43 @@ Three nodes of the same build and one client, a core each, 900,000 records on tm
 
 One run of `production-backup.toml` on the same busy cores (3 nodes, TLS, 1,500 operations/s and 100,000 objects per node, 100 s) had a p99 feed lag of about 220 ms in most seconds, of which 200 are the consumer's
 own interval, and at most 591 ms, at the zone's loss. The backup completed and passed its dry run. The run missed the latency target, and no run without the backup tells whether the machine caused that. The feed's cost in capacity is not measured.
+
+### Shared records, history-free ranges, and the order of partitions
+
+At 50,000 records/s, a node has 20 µs per record for one evaluation and three replicas, and it used 11 to 17. A record is about 310 bytes in a request and 260 in the log, so a node logs 39 MB/s,
+and neither the disk nor the network is the limit. One client for three nodes has 6.7 µs, and used 5.3 to 8.7.
+
+| Share of the nodes' CPU | Worker | Merges | Flushes | Log |
+|---|--:|--:|--:|--:|
+| 300,000 records per node | 67% | 13% | 10% | 6% |
+| 1,500,000, with the same 256 MiB | 59% | 23% | 10% | 5% |
+
+**Wrong guess:** that lookups, outcome rows or usage counters were worth removing. An import into an empty range writes no outcome row, the engine's `get_cached` and filters are under 2%, and no function but `memmove` exceeds 2.5%.
+
+The variants below ran at the same time, each on three nodes with 900,000 records on tmpfs, three times. They were built at `opt-level = 2` and ran at a load average of 60 to 90, which about doubles every figure.
+The builds before and after also differ by 15 minutes of unrelated commits.
+
+| Change | Process | µs per record before | After |
+|---|---|--:|--:|
+| `Mutation::Import` has an `Arc`. The task, its call and each sent copy had cloned the record | Client | 15.2, 16.6, 17.0 | 12.3, 13.5, 14.0 |
+| The command line's main thread has a `ThreadCache`, as the servers' do. `malloc` was 11% | Client | 12.3, 13.5, 14.0 | 10.8, 11.8, 12.2 |
+| A leader remembers the ranges without history, in versioned buckets | Nodes | 36.5, 36.5, 39.4 | 27.4, 29.0, 29.4 |
+| 64 running imports per partition instead of 256; one run, and not kept | Client; nodes | 10.8; 27.6 | 10.5; 29.7 |
+
+In a versioned bucket, every import had waited for the earlier proposals and for the read pool, only to find no history. One scan now proves that for all keys up to the next history row, so
+such a bucket costs what one without versioning does. That backup had one version per key. Keys with several versions still take the slower path.
+
+**The order of partitions** was found by reading, because a small source has as many shards as its target. The processes took their partitions in key order, so those that ran at once were adjacent.
+An empty cluster has 16 shards per node. These counts of the shards that are loaded at once are computed for partitions of equal duration, and no such restore was run:
+
+| Nodes and processes | Partitions | Shards | In key order | By Fibonacci hash, at least |
+|--:|--:|--:|--:|--:|
+| 9 | 1,440 | 144 | 15 | 120 |
+| 9 | 14,400 | 144 | 2 | 119 |
+| 96 | 15,360 | 1,536 | 154 | 1,323 |
+
+One request for many records was not built. By the profile, it would save most of the client's time, but only about a sixth of the nodes', and admission, load estimates and deduplication all count requests.
+Sorted tables through snapshot staging would also save the log and the flushes, and would need a second implementation of every rule of an import.
 
 ## Not done
 

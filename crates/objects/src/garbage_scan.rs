@@ -199,7 +199,7 @@ impl Scanner<'_> {
 }
 
 /// Returns a position below which `family` has no row of the keys from `first` through `last`, or `None` if it has none.
-fn find_first_position(
+pub(crate) fn find_first_position(
     reader: &dyn RowReader,
     family: u8,
     first: &Position,

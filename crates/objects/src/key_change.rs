@@ -207,6 +207,7 @@ impl ObjectMachine {
     }
 
     fn write_history_row(&mut self, position: &Position, version: u64, value: Option<&[u8]>) {
+        self.history_free_ranges.record_write(position);
         let (key, (_, batch)) = (rows::encode_version_key(position, version), self.pipeline.open_proposal());
         match value {
             Some(value) => batch.put_row(&key, value),

@@ -260,7 +260,8 @@ impl ObjectMachine {
     ) -> StorageResult<Option<Position>> {
         self.override_settings(&mut request);
         let mut lookup = self.copy_in_flight_rows(request);
-        let needs_related_rows = lookup.request.find_related_write().is_some();
+        let needs_related_rows = lookup.request.find_related_write().is_some()
+            && !self.check_absent_history(context, &lookup.request);
         let block_reads = BlockReads::default();
         if !needs_related_rows && lookup.read_rows(|key| context.engine.get_cached(key, &block_reads))? {
             self.finish_lookup(context, &lookup)?;

@@ -27,6 +27,7 @@ use crate::directory_cache::DirectoryCache;
 use crate::empty_ranges::{EmptyRanges, WatchId};
 use crate::garbage::GarbageScan;
 use crate::garbage_ages::GarbageAges;
+use crate::history_free_ranges::HistoryFreeRanges;
 use crate::in_flight::InFlightRows;
 use crate::lifecycle::{Lifecycle, LifecyclePacer, StepResult};
 use crate::lookup::{KeyAction, KeyRequest, KeyWrite, Lookup, QUEUE_REJECTION};
@@ -65,6 +66,8 @@ pub(crate) enum ReadResult {
     Reply(ReplyId, Reserved<Reply>),
     /// The range of the watch has no record below the position.
     ObjectScan(ReplyId, Reserved<Reply>, WatchId, Position),
+    /// The pending scan has found no history row below the position.
+    HistoryScan(Position),
     Lookup(Lookup),
     Emptiness(EmptinessCheck),
     Sweep(SweepStep),
@@ -181,6 +184,7 @@ pub struct ObjectMachine {
     pub(crate) garbage_ages: GarbageAges,
     pub(crate) directories: DirectoryCache,
     pub(crate) empty_ranges: EmptyRanges,
+    pub(crate) history_free_ranges: HistoryFreeRanges,
     pub(crate) memory: RequestMemory,
 }
 
@@ -215,6 +219,7 @@ impl ObjectMachine {
             in_flight_records: InFlightRows::new(),
             in_flight_outcomes: InFlightRows::new(),
             empty_ranges: EmptyRanges::default(),
+            history_free_ranges: HistoryFreeRanges::default(),
             directories: DirectoryCache::default(),
             garbage_ages: GarbageAges::default(),
             blocked_keys: FxHashMap::default(),
@@ -468,6 +473,7 @@ impl StateMachine for ObjectMachine {
                 self.empty_ranges.finish_watch(watch_id, empty_end);
                 context.effects.responses.push((reply_id, reply.map(|(reply, _)| reply)));
             }
+            ReadResult::HistoryScan(end) => self.history_free_ranges.finish_scan(end),
             ReadResult::Lookup(lookup) => self.handle_lookup(context, lookup)?,
             ReadResult::Emptiness(check) => self.handle_emptiness(context, check),
             ReadResult::Lifecycle(result) => self.handle_lifecycle_step(context, result)?,
@@ -526,6 +532,7 @@ impl StateMachine for ObjectMachine {
                 }
                 Waiter::Operation(operation) => context.effects.operations.push(*operation),
                 Waiter::LogRead(reply_id, request) => self.serve_log_read(context, reply_id, request),
+                Waiter::HistoryScan => self.start_history_scan(context),
                 Waiter::Memory(reservation) => drop(reservation),
             }
         }

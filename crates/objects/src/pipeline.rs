@@ -47,6 +47,8 @@ pub(crate) enum Waiter {
     LogRead(ReplyId, Box<ChangeLogRequest>),
     /// Its read job starts once the earlier writes of its key are applied.
     Lookup(Box<Lookup>),
+    /// See [`crate::history_free_ranges`].
+    HistoryScan,
     Memory(Reservation),
 }
 

@@ -6,4 +6,5 @@ mod cases;
 mod common;
 mod known_issues;
 mod model;
+mod restores;
 mod retention;
