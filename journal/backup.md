@@ -126,8 +126,8 @@ own interval, and at most 591 ms, at the zone's loss. The backup completed and p
 
 ### Shared records, history-free ranges, and the order of partitions
 
-At 50,000 records/s, a node has 20 µs per record for one evaluation and three replicas, and it used 11 to 17. A record is about 310 bytes in a request and 260 in the log, so a node logs 39 MB/s,
-and neither the disk nor the network is the limit. One client for three nodes has 6.7 µs, and used 5.3 to 8.7.
+At 50,000 records/s, a node has 20 µs per record for one evaluation and three replicas, and on tmpfs it used 11 to 17. A record is about 310 bytes in a request and 260 in the log, so a node logs 39 MB/s.
+One client for three nodes has 6.7 µs, and used 5.3 to 8.7.
 
 | Share of the nodes' CPU | Worker | Merges | Flushes | Log |
 |---|--:|--:|--:|--:|
@@ -157,6 +157,10 @@ An empty cluster has 16 shards per node. These counts of the shards that are loa
 | 9 | 1,440 | 144 | 15 | 120 |
 | 9 | 14,400 | 144 | 2 | 119 |
 | 96 | 15,360 | 1,536 | 154 | 1,323 |
+
+**The target is still missed.** With TLS, capped disks and 5M records per node, nine nodes of the earlier build restored 29,000 records/s each, at 84% CPU, or 29 µs per record. None of these changes
+lowers the nodes' cost in a bucket without versioning. By estimate, 50,000 would also exceed that disk's 128 MiB/s: 39 MB/s of log, 30 of flushes, and 60 for two tier merges of each row.
+A restore writes each range in ascending order, so its runs hardly overlap. An engine that joined such runs without rewriting them would save the merges, and is the next step.
 
 One request for many records was not built. By the profile, it would save most of the client's time, but only about a sixth of the nodes', and admission, load estimates and deduplication all count requests.
 Sorted tables through snapshot staging would also save the log and the flushes, and would need a second implementation of every rule of an import.
