@@ -47,8 +47,10 @@ A peer that has restarted has no such echo, and one that paused too shows only t
 
 In seed 193, the leader's wall clock stepped back 2 ms before a shorter pause, so the net step was negative. A step in either direction now outdates the samples.
 
-**Not fixed.** Until the first heartbeat, a request from the pause looks like one from a caller whose clock is ahead. To exclude the error, each write whose ID is ahead would have to wait for a heartbeat, about 100 ms.
-Dating it by its ID instead would let any caller move the shard's dates by five minutes. Neither was built.
+Until the first heartbeat, a request from the pause looks like one from a caller whose clock is ahead. Dating it by its ID would let any caller move the shard's dates by five minutes.
+Letting each such write wait for a heartbeat would cost a caller with a wrong clock 200 ms per write. So only a *new* lead waits, and the leader then measures it against the new samples.
+After a real pause that gives 0, so the next pause waits too. A caller that is ahead pays one retry per shard, leader and hour. An error now needs both the stopped clocks and such a caller, and is at most that caller's own.
+The first version rejected writes when the round trip jumped, because the peers' clocks then seem to lag. The leader's own clock now counts within the age of the samples.
 
 ## Real processes
 

@@ -10,7 +10,7 @@
 //! | `relocated_bytes` | What a record keeps so that no put undoes a relocation |
 //! | `records`, `versions`, `imports`, `uploads` | The evaluation of each kind of write |
 //! | `key_change` | The row changes of every change of a key's versions and parts |
-//! | `change_feed`, `commit_clock` | The log of those changes, and the replicated clock that orders it |
+//! | `change_feed`, `commit_clock`, `caller_lead` | The log of those changes, and the replicated clock that orders it |
 //! | `lifecycle` | Expiry by the rules of a bucket |
 //! | `usage`, `quotas` | The counters of those changes, and the limits on them |
 //! | `version_counter` | The next version, and the recovery epoch that bounds it |
@@ -30,6 +30,7 @@
 mod bucket_table;
 mod buckets;
 mod bulk_scan;
+mod caller_lead;
 mod change_feed;
 mod commit_clock;
 mod conditions;

@@ -21,6 +21,7 @@ use zonemeta_storage::{BlockReads, CachedRead, RowReader, StorageResult};
 
 use crate::bucket_table::BucketTable;
 use crate::buckets::{EmptinessCheck, INITIALIZATION_REJECTION};
+use crate::caller_lead::CallerLead;
 use crate::change_feed::{ChangeLogBudget, LogTail};
 use crate::commit_clock::CommitClock;
 use crate::directory_cache::DirectoryCache;
@@ -168,6 +169,7 @@ pub struct ObjectMachine {
     pub(crate) tombstones_since_ms: Option<u64>,
     pub(crate) clock: ShardClock,
     pub(crate) commit_clock: CommitClock,
+    pub(crate) caller_lead: CallerLead,
     pub(crate) log_tail: LogTail,
     pub(crate) log_budget: ChangeLogBudget,
     pub(crate) garbage_grace_period_ms: u64,
@@ -214,6 +216,7 @@ impl ObjectMachine {
             policy: Sequenced::default(),
             pipeline: Pipeline::new(state.time, state.extension.stamp),
             commit_clock: CommitClock::new(state.extension.stamp),
+            caller_lead: CallerLead::default(),
             log_tail: LogTail::new(state.extension.log_end),
             log_budget: settings.log_budget,
             in_flight_records: InFlightRows::new(),

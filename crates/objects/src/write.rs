@@ -112,12 +112,13 @@ impl ObjectMachine {
         Ok(Sequenced { value: Ok(outcome), sequence: self.pipeline.get_last_sequence() })
     }
 
-    /// Returns false if the write's change would get an early `committed_at`.
+    /// Returns false if the write could be dated before its request.
     fn prepare_commit_time(&mut self, context: &MachineContext<'_>, request: &KeyRequest) -> bool {
-        let median_clock = context.median_clock.break_tie();
-        median_clock.earliest_ms == median_clock.latest_ms
-            || !self.is_bucket_logged(get_bucket_id(&request.position))
-            || self.commit_clock.follow_request(median_clock, get_uuid_time_ms(request.uuid))
+        let (median_clock, request_ms) = (context.median_clock.break_tie(), get_uuid_time_ms(request.uuid));
+        self.caller_lead.admit_write(context.now, median_clock, request_ms)
+            && (median_clock.earliest_ms == median_clock.latest_ms
+                || !self.is_bucket_logged(get_bucket_id(&request.position))
+                || self.commit_clock.follow_request(median_clock, request_ms))
     }
 
     fn execute_write(&mut self, evaluation: &Evaluation<'_>, rows: &KeyRows) -> StorageResult<WriteOutcome> {

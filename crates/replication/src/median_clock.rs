@@ -1,5 +1,7 @@
 //! What a leader knows about the median wall clock of its shard's voters.
 
+use std::time::Duration;
+
 use zonemeta_protocol::{Rejection, Uuid, get_uuid_time_ms};
 
 /// Bounds on the median, in Unix milliseconds. They are equal when every voter's clock is known.
@@ -11,6 +13,8 @@ pub struct MedianClock {
     pub absent_clock_ms: Option<u64>,
     /// Whether the leader's machine may have paused since a peer's last heartbeat. The bounds then lag by the pause.
     pub is_outdated: bool,
+    /// The live peers have read their clocks within this time.
+    pub sample_age: Duration,
 }
 
 impl MedianClock {

@@ -225,18 +225,35 @@ fn date_no_expiry_by_a_stopped_clock_with_one_voter_down() {
     assert!(changes.len() == 2 && changes[1].committed_at.0 >= corrected_at_ms, "{changes:?}");
 }
 
-/// To the leader, this write looks like one from a caller whose clock is ahead.
+/// To the leader, this write looks like one from a caller whose clock is ahead. The second pause must not pass for the same caller.
 #[test]
-fn known_issue_date_write_early_before_the_first_heartbeat_after_a_pause_of_both_clocks() {
+fn date_write_correctly_before_the_first_heartbeat_after_a_pause_of_both_clocks() {
     let (mut cluster, nodes @ [leader, ..]) = Cluster::start();
     let position = turn_on_feed(&mut cluster, Vec::new());
-    pause_leader_during_outage(&mut cluster, nodes);
-    let (paused_at_ms, rule_id) = (get_true_time_ms(&cluster), cluster.network.isolate_node(leader));
-    cluster.run_for(PAUSE);
-    cluster.network.remove_rule(rule_id);
-    cluster[leader].conditions.is_paused = false;
-    let request = ShardRequest::Write(cluster.build_put_at(&position));
-    cluster.call_leader(SHARD, request).unwrap();
+    for _ in 0..2 {
+        pause_leader_during_outage(&mut cluster, nodes);
+        let rule_id = cluster.network.isolate_node(leader);
+        cluster.run_for(PAUSE);
+        cluster.network.remove_rule(rule_id);
+        cluster[leader].conditions.is_paused = false;
+        let request = ShardRequest::Write(cluster.build_put_at(&position));
+        assert_dated_within_call(&mut cluster, request);
+        cluster[leader].conditions.wall_offset_ms += PAUSE.as_millis() as i64;
+    }
+}
+
+#[test]
+fn delay_only_the_first_write_of_a_caller_whose_clock_is_ahead() {
+    let (mut cluster, _) = Cluster::start();
+    let position = turn_on_feed(&mut cluster, Vec::new());
+    let results = Vec::from_iter((0..4).map(|index| {
+        let mut write = cluster.build_put_at(&position);
+        write.uuid = build_uuid(get_true_time_ms(&cluster) + 240_000, [index; 10]);
+        let result = cluster.call_leader(SHARD, ShardRequest::Write(write));
+        cluster.run_for(if index == 0 { 200 * MILLISECOND } else { 10 * SECOND });
+        result.err()
+    }));
+    assert_eq!(results, [Some(Rejection::Overloaded { retry_after_ms: 200 }), None, None, None]);
     let change = read_changes(&mut cluster).pop().unwrap();
-    assert!(change.committed_at.0.abs_diff(paused_at_ms) <= MAX_ERROR_MS, "{change:?}");
+    assert!(change.committed_at.0 < get_true_time_ms(&cluster), "{change:?}");
 }

@@ -146,6 +146,7 @@ impl Replica {
         let read_clock = |peer: &PeerView| peer.wall_clock.estimate_time_ms(context.now.monotonic);
         let is_outdated =
             |peer: &PeerView| context.view.wall_clock.is_sample_outdated(context.now, &peer.wall_clock);
+        let get_sample_age = |peer: &PeerView| context.now.monotonic - peer.wall_clock.read_after;
         let mut peers = iter_voters().filter_map(|voter| Self::find_live_member(context, voter));
         let Some(first) = peers.next().or_else(|| self.iter_live_quorum_members(context).find(is_remote))
         else {
@@ -156,7 +157,8 @@ impl Replica {
         if let Some(second) = peers.next() {
             let median_ms = read_clock(second).clamp(earliest_ms, latest_ms);
             let is_outdated = is_outdated(first) || is_outdated(second);
-            return MedianClock { is_outdated, ..MedianClock::new(median_ms, median_ms) };
+            let sample_age = get_sample_age(first).max(get_sample_age(second));
+            return MedianClock { is_outdated, sample_age, ..MedianClock::new(median_ms, median_ms) };
         }
         // An unnoticed pause would make the absent voter's clock agree with a local one that is behind. Only clocks of
         // `first` that have run steadily since that sample rule it out.
@@ -173,7 +175,13 @@ impl Replica {
                     && find_zone(peer.node_id) != find_zone(first.node_id)
             })
             .map(read_clock);
-        MedianClock { earliest_ms, latest_ms, absent_clock_ms, is_outdated: is_outdated(first) }
+        MedianClock {
+            earliest_ms,
+            latest_ms,
+            absent_clock_ms,
+            is_outdated: is_outdated(first),
+            sample_age: get_sample_age(first),
+        }
     }
 
     /// Whether this replica leads, and every other voter is live and receives entries as they are proposed.
