@@ -98,6 +98,14 @@ impl LastingFaults {
         self.has_lost_zone() && (0..ZONE_COUNT).all(|zone| self.list_zone_nodes(zone).len() != 1)
     }
 
+    /// Whether the target of a move has got its vote and failed, so that the move cannot end.
+    fn has_failed_promotion(&self, replicas: &[(NodeId, ReplicaStatus)]) -> bool {
+        replicas.iter().filter(|(id, status)| status.is_serving && self.is_healthy(*id)).any(|(_, leader)| {
+            let target = leader.descriptor.pending_move.map(|pending| pending.to);
+            target.is_some_and(|id| leader.voters.contains(&id) && !self.is_healthy(id))
+        })
+    }
+
     /// Whether a shard has a complete voter in each zone with a healthy node, and its third copy if a zone has none.
     fn is_shard_repaired(&self, replicas: &[(NodeId, ReplicaStatus)]) -> bool {
         let is_leader = |(id, status): &&(NodeId, ReplicaStatus)| status.is_serving && self.is_healthy(*id);
@@ -314,6 +322,8 @@ impl World {
             replicas.get(shard_id).is_some_and(|replicas| {
                 faults.is_shard_repaired(replicas)
                     && (!faults.are_standbys_expected() || has_standbys(replicas, &faults.healthy_nodes))
+                    // That repair needs `Feature::LearnerDuringPromotion`.
+                    || !self.is_upgraded() && faults.has_lost_zone() && faults.has_failed_promotion(replicas)
             })
         };
         self.invariants.list_shard_ids().filter(|shard_id| !is_repaired(shard_id)).map(|id| id.0).collect()
