@@ -7,16 +7,22 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import zonemeta
 from zonemeta.connection_pool import ConnectError, ConnectionPool
+from zonemeta.resolver import Resolver
 
 RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}"
 TIMEOUT_S = 60
 
 
+def create_pool(endpoint, context=None):
+    return ConnectionPool(Resolver(endpoint, context is not None).peers[0], context, 1)
+
+
 def test_reuse_only_an_open_connection_without_a_pending_response():
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as executor:
         listener.settimeout(TIMEOUT_S)
-        pool = ConnectionPool(f"127.0.0.1:{listener.getsockname()[1]}", None, 1)
+        pool = create_pool(f"127.0.0.1:{listener.getsockname()[1]}")
 
         def exchange_messages(connection=None):
             result = executor.submit(pool.post_request, "/", b"", TIMEOUT_S)
@@ -31,10 +37,16 @@ def test_reuse_only_an_open_connection_without_a_pending_response():
         with exchange_messages():
             with pytest.raises(TimeoutError):
                 pool.post_request("/", b"", 0.05)
-            exchange_messages().close()
-        pool.close()
-        with pytest.raises(ValueError, match="closed"):
-            pool.post_request("/", b"", TIMEOUT_S)
+            with exchange_messages() as connection:
+                pool.close()
+                assert connection.recv(1) == b""
+
+
+def test_refuse_a_call_after_the_close():
+    with zonemeta.Client(["127.0.0.1:1"]) as client:
+        pass
+    with pytest.raises(ValueError, match="closed"):
+        client.get_object("photos", "key")
 
 
 def test_time_out_while_name_resolution_blocks(monkeypatch):
@@ -46,7 +58,7 @@ def test_time_out_while_name_resolution_blocks(monkeypatch):
         raise socket.gaierror("no answer")
 
     monkeypatch.setattr(socket, "getaddrinfo", block_lookup)
-    pool = ConnectionPool("node.invalid:1", None, 1)
+    pool = create_pool("node.invalid:1")
     for _ in range(3):
         with pytest.raises(ConnectError, match="timed out"):
             pool.post_request("/", b"", 0.05)
@@ -56,14 +68,11 @@ def test_time_out_while_name_resolution_blocks(monkeypatch):
         pool.post_request("/", b"", TIMEOUT_S)
 
 
-def test_share_one_timeout_among_all_addresses_and_the_handshake(monkeypatch):
-    now_s, timeouts_s = [0.0], []
+def test_share_one_timeout_among_the_lookup_the_dial_and_the_handshake(monkeypatch):
+    now_s = [0.0]
 
-    def connect_last_address(connection, address):
-        now_s[0] += connection.gettimeout() if address[1] < 3 else 0.5
-        timeouts_s.append(connection.gettimeout())
-        if address[1] < 3:
-            raise TimeoutError("timed out")
+    def advance_time(*_arguments):
+        now_s[0] += 10
 
     class SilentSocket(socket.socket):
         def do_handshake(self):
@@ -74,15 +83,14 @@ def test_share_one_timeout_among_all_addresses_and_the_handshake(monkeypatch):
         def wrap_socket(self, connection, **_options):
             return SilentSocket(fileno=connection.detach())
 
-    addresses = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", port)) for port in (1, 2, 3)]
-
-    def find_addresses(host, port, *_arguments, **_options):
-        return addresses if host == "node.invalid" else [addresses[port - 1]]
+    def find_addresses(host, *_arguments, **_options):
+        if host == "node.invalid":
+            advance_time()
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", 1))]
 
     monkeypatch.setattr(socket, "getaddrinfo", find_addresses)
-    monkeypatch.setattr(socket.socket, "connect", connect_last_address)
+    monkeypatch.setattr(socket.socket, "connect", advance_time)
     monkeypatch.setattr(time, "monotonic", lambda: now_s[0])
     with pytest.raises(ConnectError, match="handshake"):
-        ConnectionPool("node.invalid:1", SilentContext(), 1).post_request("/", b"", TIMEOUT_S)
-    assert len(timeouts_s) == 3
+        create_pool("node.invalid:1", SilentContext()).post_request("/", b"", TIMEOUT_S)
     assert now_s[0] == pytest.approx(TIMEOUT_S)

@@ -9,6 +9,7 @@ import uuid
 import zonemeta
 from conftest import TIMEOUT_S
 from zonemeta.connection_pool import ConnectionPool
+from zonemeta.resolver import Resolver
 
 
 def put_and_get(client, bucket, prefix):
@@ -33,7 +34,8 @@ def test_give_each_process_its_own_responses(cluster):
 
 
 def test_node_repeats_the_call_id_of_an_error(cluster):
-    response = ConnectionPool(cluster.http_addresses[0], None, 0).post_request("/v1/get_object", b"{}", TIMEOUT_S)
+    [peer] = Resolver(cluster.http_addresses[0], has_tls=False).peers
+    response = ConnectionPool(peer, None, 0).post_request("/v1/get_object", b"{}", TIMEOUT_S)
     assert response.status == 400 and response.call_id is not None
 
 

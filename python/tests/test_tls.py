@@ -16,6 +16,7 @@ import pytest
 from conftest import PROGRAM_DIRECTORY, TIMEOUT_S
 from zonemeta import fork_guard
 from zonemeta.connection_pool import ConnectError, ConnectionPool
+from zonemeta.resolver import Resolver
 from zonemeta.transport import load_credentials
 
 BODY_END = b"$"
@@ -40,7 +41,8 @@ def listener():
 def pool(directory, listener, monkeypatch):
     monkeypatch.setattr(fork_guard, "WAIT_TIMEOUT_S", TIMEOUT_S)
     monkeypatch.setattr(fork_guard, "EXIT_TIMEOUT_S", TIMEOUT_S)
-    return ConnectionPool(f"127.0.0.1:{listener.getsockname()[1]}", load_credentials(directory / "read-write"), 0)
+    [peer] = Resolver(f"127.0.0.1:{listener.getsockname()[1]}", has_tls=True).peers
+    return ConnectionPool(peer, load_credentials(directory / "read-write"), 0)
 
 
 def echo_body(directory, listener):

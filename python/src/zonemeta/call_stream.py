@@ -3,20 +3,18 @@
 import asyncio
 import contextlib
 import itertools
-import random
-import socket
 import ssl
 import time
 from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any
-from urllib.parse import urlsplit
 
 from h2.exceptions import H2Error
 
 from zonemeta.errors import Error, build_error
 from zonemeta.grpc_connection import GrpcConnection
+from zonemeta.resolver import Peer
 from zonemeta.stream_codec import (
     DECODE_ERRORS,
     METHOD_PATH,
@@ -28,7 +26,7 @@ from zonemeta.stream_codec import (
 
 # The server starts on the first requests of a burst while the client encodes the others.
 MAX_WRITE_BYTES = 16 << 10
-# A host name that cannot be encoded raises UnicodeError.
+# A header that cannot be encoded raises UnicodeError.
 STREAM_ERRORS = (OSError, UnicodeError, H2Error, *DECODE_ERRORS)
 
 
@@ -66,13 +64,13 @@ class PendingCall:
 class CallStream:
     """After its first failure, it executes no further call."""
 
-    def __init__(self, address: str, settings: StreamSettings) -> None:
+    def __init__(self, peer: Peer, settings: StreamSettings) -> None:
         self.failure_reason: str | None = None
         self.opened_at = time.monotonic()
-        self._address, self._settings, self._loop = address, settings, asyncio.get_running_loop()
+        self._peer, self._settings, self._loop = peer, settings, asyncio.get_running_loop()
         self._is_connected = False
         self._call_ids = itertools.count()
-        # A cancelled call stays until its response or its timer, so that it can reveal a silent endpoint.
+        # A cancelled call stays until its response or its timer, so that it can reveal a silent peer.
         self._calls: dict[int, PendingCall] = {}
         self._unsent_ids: deque[int] = deque()
         self._has_unsent_calls = asyncio.Event()
@@ -96,6 +94,9 @@ class CallStream:
             self._fail_call(call_id, self.failure_reason)
         return result
 
+    def is_idle(self) -> bool:
+        return not self._calls
+
     def abort(self, reason: str) -> None:
         if self.failure_reason is None:
             self._fail_stream(reason)
@@ -108,9 +109,9 @@ class CallStream:
 
     def _fail_call(self, call_id: int, reason: str) -> None:
         if self._calls[call_id].is_sent:
-            error = build_error("outcome_unknown", f"no valid response from {self._address}: {reason}")
+            error = build_error("outcome_unknown", f"no valid response from {self._peer}: {reason}")
         else:
-            error = build_error("retry_later", f"cannot send to {self._address}: {reason}")
+            error = build_error("retry_later", f"cannot send to {self._peer}: {reason}")
         self._finish_call(call_id, error)
 
     def _finish_call(self, call_id: int, result: Any) -> None:
@@ -121,14 +122,14 @@ class CallStream:
 
     def _expire_call(self, call_id: int) -> None:
         self._fail_call(call_id, "timed out")
-        # The other calls then fail over at once, and the next connection can use another address of the name.
+        # The other calls then fail over at once.
         if self._is_connected and time.monotonic() - self._silent_since >= self._settings.attempt_timeout_s / 2:
             self.abort("timed out")
 
     async def _run_stream(self) -> None:
         reason = "the stream was cancelled"
         try:
-            connection, codec = await self._connect_endpoint()
+            connection, codec = await self._connect_peer()
             self._is_connected, self._silent_since = True, time.monotonic()
             sender = self._loop.create_task(self._send_requests(connection, codec))
             try:
@@ -143,25 +144,15 @@ class CallStream:
         finally:
             self._fail_stream(reason)
 
-    async def _connect_endpoint(self) -> tuple[GrpcConnection, StreamCodec]:
-        """Tries the addresses in a random order. The lookup outlasts a call, so a slow name server fails no dial."""
-        endpoint = urlsplit(f"//{self._address}")
-        host, port = endpoint.hostname, endpoint.port or (443 if self._settings.tls_context else 80)
-        addresses = await self._loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-        *other_ips, last_ip = (str(address[4][0]) for address in random.sample(addresses, len(addresses)))
-        for ip in other_ips:
-            with contextlib.suppress(*STREAM_ERRORS):
-                return await self._connect_address(ip, port, host)
-        return await self._connect_address(last_ip, port, host)
-
-    async def _connect_address(self, ip: str, port: int, host: str | None) -> tuple[GrpcConnection, StreamCodec]:
+    async def _connect_peer(self) -> tuple[GrpcConnection, StreamCodec]:
         """Returns once the server has accepted the stream, so that a call to an unreachable one counts as unsent."""
-        context = self._settings.tls_context
+        context, resolver = self._settings.tls_context, self._peer.resolver
+        ip, port = await asyncio.to_thread(self._peer.resolve_address, self._settings.attempt_timeout_s)
         with contextlib.ExitStack() as cleanup:
             async with asyncio.timeout(self._settings.attempt_timeout_s):
-                host_name = None if context is None else host
+                host_name = None if context is None else resolver.host
                 reader, writer = await asyncio.open_connection(ip, port, ssl=context, server_hostname=host_name)
-                connection = GrpcConnection(reader, writer, self._address)
+                connection = GrpcConnection(reader, writer, resolver.endpoint)
                 cleanup.callback(connection.close)
                 codec = self._settings.codec = self._settings.codec or await fetch_codec(connection)
                 connection.start_call(METHOD_PATH)

@@ -33,7 +33,7 @@ T = TypeVar("T")
 class Client(BaseClient):
     """Safe across threads and forks.
 
-    `endpoints` are the HTTP addresses of any nodes, and `pool_size` is the connections kept to each.
+    `endpoints` are the HTTP addresses of any nodes, and `pool_size` is the connections kept to each IP address.
     `credentials` is a directory with `ca.pem`, `certificate.pem` and `key.pem`. `timeout_s` limits each call, retries
     included, and each page of a listing.
     """

@@ -1,4 +1,4 @@
-"""Keeps HTTP connections to one node.
+"""Keeps HTTP connections to one peer.
 
 urllib3 took five times the processor time of the rest of a call, and libcurl repeats a request whose connection breaks.
 """
@@ -14,12 +14,11 @@ import time
 from collections.abc import Callable
 from http import HTTPStatus
 from typing import TypeVar
-from urllib.parse import urlsplit
 
 import httptools
 
 from zonemeta.fork_guard import call_openssl
-from zonemeta.resolver import Resolver, SocketAddress
+from zonemeta.resolver import Peer
 
 RECEIVE_BYTES = 64 << 10
 MAX_RESPONSE_BYTES = 256 << 20
@@ -42,7 +41,6 @@ class Response:
         self.status = 0
         self.call_id: bytes | None = None
         self.is_complete = False
-        self.address: SocketAddress | None = None
 
     def on_header(self, name: bytes, value: bytes) -> None:
         if name.lower() == CALL_ID_HEADER.encode():
@@ -58,23 +56,18 @@ class Response:
 class ConnectionPool:
     """Safe across threads and forks. It has no lock, because a child would inherit it in any state."""
 
-    def __init__(self, endpoint: str, context: ssl.SSLContext | None, max_idle_count: int) -> None:
-        url = urlsplit(f"//{endpoint}")
-        if not url.hostname or not endpoint.isprintable():
-            raise ValueError(f"endpoint is {endpoint!r}; expected HOST:PORT")
-        self.endpoint = endpoint
-        self._host = url.hostname
-        self.resolver = Resolver(url.hostname, url.port or (443 if context else 80))
+    def __init__(self, peer: Peer, context: ssl.SSLContext | None, max_idle_count: int) -> None:
+        self.peer = peer
         self._context = context
         self._max_idle_count = max_idle_count
-        # Each with the PID that opened it, and its address. `append` and `pop` are atomic.
-        self._idle_connections: list[tuple[int, socket.socket, SocketAddress]] = []
-        self._is_closed = False
+        # Each with the PID that opened it. `append` and `pop` are atomic.
+        self._idle_connections: list[tuple[int, socket.socket]] = []
 
     def close(self) -> None:
-        self._is_closed = True
-        while idle := self._take_idle_connection():
-            idle[0].close()
+        """Interrupts no request, and keeps no connection afterwards."""
+        self._max_idle_count = 0
+        while connection := self._take_idle_connection():
+            connection.close()
 
     def post_request(self, path: str, body: bytes, timeout_s: float, connect_timeout_s: float = math.inf) -> Response:
         """The response's body is truncated if the node closed the connection."""
@@ -83,15 +76,14 @@ class ConnectionPool:
     def check_health(self, timeout_s: float) -> bool:
         try:
             return self._send_request("GET /health", b"", timeout_s, timeout_s).status == HTTPStatus.OK
-        except (OSError, ValueError):
+        except OSError:
             return False
 
     def _send_request(self, method_and_path: str, body: bytes, timeout_s: float, connect_timeout_s: float) -> Response:
-        if self._is_closed:
-            raise ValueError("the client is closed")
         deadline, pid, call_id = time.monotonic() + timeout_s, os.getpid(), os.urandom(8).hex()
-        connection, address = self._take_idle_connection() or self._open_connection(min(timeout_s, connect_timeout_s))
-        header = f"{method_and_path} HTTP/1.1\r\nHost: {self.endpoint}\r\n{CALL_ID_HEADER}: {call_id}\r\n"
+        connection = self._take_idle_connection() or self._open_connection(min(timeout_s, connect_timeout_s))
+        endpoint = self.peer.resolver.endpoint
+        header = f"{method_and_path} HTTP/1.1\r\nHost: {endpoint}\r\n{CALL_ID_HEADER}: {call_id}\r\n"
         is_reusable = False
         try:
             send_bytes(connection, f"{header}Content-Length: {len(body)}\r\n\r\n".encode() + body, deadline)
@@ -99,61 +91,42 @@ class ConnectionPool:
             # Release 0.2.0 does not repeat the header.
             if response.call_id not in (None, call_id.encode()):
                 raise OSError(f"{CALL_ID_HEADER} is {response.call_id!r}; expected {call_id!r}")
-            is_reusable, response.address = response.is_complete, address
+            is_reusable = response.is_complete
             return response
-        except OSError:
-            self.resolver.demote_address(address)
-            raise
         finally:
             if is_reusable and len(self._idle_connections) < self._max_idle_count:
-                self._idle_connections.append((pid, connection, address))
+                self._idle_connections.append((pid, connection))
             else:
                 connection.close()
-            if self._is_closed:
+            # Another thread may have closed the pool since the comparison.
+            if self._max_idle_count == 0:
                 self.close()
 
-    def _take_idle_connection(self) -> tuple[socket.socket, SocketAddress] | None:
+    def _take_idle_connection(self) -> socket.socket | None:
         with contextlib.suppress(IndexError):
             while True:
-                pid, connection, address = self._idle_connections.pop()
-                is_avoided = self.resolver.is_demoted(address) or self.resolver.is_left(address)
+                pid, connection = self._idle_connections.pop()
                 # An idle connection is readable only after the node has closed it.
-                if pid == os.getpid() and not is_avoided and not is_readable(connection):
-                    return connection, address
+                if pid == os.getpid() and not is_readable(connection):
+                    return connection
                 # This sends nothing, so an inherited connection stays open in the parent.
                 connection.close()
         return None
 
-    def _open_connection(self, timeout_s: float) -> tuple[socket.socket, SocketAddress]:
+    def _open_connection(self, timeout_s: float) -> socket.socket:
         deadline = time.monotonic() + timeout_s
         try:
+            address = self.peer.resolve_address(timeout_s)
             with contextlib.ExitStack() as cleanup:
-                connection, address = connect_socket(self.resolver, deadline)
-                cleanup.callback(self.resolver.demote_address, address)
+                connection = socket.create_connection(address, compute_remaining_time(deadline))
                 cleanup.enter_context(connection)
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 if self._context is not None:
-                    connection = start_tls(connection, self._context, self._host, deadline)
+                    connection = start_tls(connection, self._context, self.peer.resolver.host, deadline)
                 cleanup.pop_all()
-                return connection, address
+                return connection
         except OSError as error:
             raise ConnectError(str(error)) from error
-
-
-def connect_socket(resolver: Resolver, deadline: float) -> tuple[socket.socket, SocketAddress]:
-    """Tries the addresses in order, each with an equal share of the remaining time."""
-    addresses = resolver.sort_addresses(resolver.resolve_host(compute_remaining_time(deadline)))
-    error = OSError("the host has no address")
-    for index, (*_, address) in enumerate(addresses):
-        try:
-            # Unlike `address[0]`, this has the scope of an IPv6 address.
-            host = socket.getnameinfo(address, socket.NI_NUMERICHOST | socket.NI_NUMERICSERV)[0]
-            timeout_s = compute_remaining_time(deadline) / (len(addresses) - index)
-            return socket.create_connection((host, address[1]), timeout_s), address
-        except OSError as latest_error:
-            resolver.demote_address(address)
-            error = latest_error
-    raise error
 
 
 def start_tls(connection: socket.socket, context: ssl.SSLContext, host: str, deadline: float) -> ssl.SSLSocket:

@@ -1,16 +1,17 @@
 """Sends one attempt of many requests on a gRPC stream. Requires the extra `zonemeta[grpc]`."""
 
 import os
-import random
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 import grpc
 
 from zonemeta.endpoint_selector import EndpointSelector
 from zonemeta.errors import Error, OutcomeUnknown, RetryLater, build_error
+from zonemeta.resolver import Peer
 from zonemeta.stream_codec import (
     DECODE_ERRORS,
     METHOD_PATH,
@@ -22,64 +23,77 @@ from zonemeta.stream_codec import (
 from zonemeta.transport import MAX_ATTEMPT_TIMEOUT_S
 
 CHANNEL_OPTIONS = (("grpc.max_reconnect_backoff_ms", 1000), ("grpc.enable_http_proxy", 0))
+TLS_NAME_OPTION = "grpc.ssl_target_name_override"
 
 
-class StreamEndpoint:
-    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
-        self.address = address
-        if credentials is None:
-            self.channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
-        else:
-            self.channel = grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)
-
-    def fetch_codec(self, timeout_s: float) -> StreamCodec:
-        method: Any = self.channel.stream_stream(REFLECTION_PATH)
-        return StreamCodec(method(iter(SCHEMA_REQUESTS), timeout=timeout_s))
+def fetch_codec(channel: grpc.Channel, timeout_s: float) -> StreamCodec:
+    method: Any = channel.stream_stream(REFLECTION_PATH)
+    return StreamCodec(method(iter(SCHEMA_REQUESTS), timeout=timeout_s))
 
 
 class GrpcTransport:
     def __init__(
         self, endpoints: Sequence[str], credentials: str | os.PathLike[str] | None, response_margin_s: float
     ) -> None:
-        channel_credentials = None
+        self._credentials = None
         if credentials is not None:
             files = (Path(credentials, name).read_bytes() for name in ("ca.pem", "key.pem", "certificate.pem"))
-            channel_credentials = grpc.ssl_channel_credentials(*files)
-        self._endpoints = [StreamEndpoint(address, channel_credentials) for address in endpoints]
-        random.shuffle(self._endpoints)
-        self._selector = EndpointSelector(len(endpoints))
+            self._credentials = grpc.ssl_channel_credentials(*files)
+        self._selector = EndpointSelector(endpoints, credentials is not None)
+        self._channels: dict[Peer, grpc.Channel] = {}
         self._response_margin_s = response_margin_s
         self._codec: StreamCodec | None = None
+        self._is_closed = False
 
     def close(self) -> None:
-        for endpoint in self._endpoints:
-            endpoint.channel.close()
+        self._is_closed = True
+        for channel in self._channels.values():
+            channel.close()
 
     def send_requests(self, calls: Sequence[tuple[str, Mapping[str, Any]]], timeout_s: float) -> list[Any]:
         """Takes operation names and bodies. Returns a body or an `Error` for each."""
-        index, sent_at = self._selector.index, time.monotonic()
-        endpoint, timeout_s = self._endpoints[index], min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
+        if self._is_closed:
+            raise ValueError("the client is closed")
+        sent_at, timeout_s = time.monotonic(), min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
+        peer, deadline = self._selector.select_peer(sent_at), sent_at + timeout_s
         results: dict[int, Any] = {}
         try:
-            self._codec = self._codec or endpoint.fetch_codec(timeout_s)
-        except (grpc.RpcError, *DECODE_ERRORS) as error:
-            failure = build_error("retry_later", f"cannot fetch StreamCalls from {endpoint.address}: {error}")
+            channel = self._get_channel(peer, timeout_s)
+            self._codec = self._codec or fetch_codec(channel, deadline - time.monotonic())
+        except (OSError, grpc.RpcError, *DECODE_ERRORS) as error:
+            failure = build_error("retry_later", f"cannot fetch StreamCalls from {peer}: {error}")
         else:
-            remaining_s = timeout_s - (time.monotonic() - sent_at)
-            failure = self._run_stream(endpoint, self._codec, calls, remaining_s, results)
+            failure = self._run_stream(peer, channel, self._codec, calls, deadline - time.monotonic(), results)
         now = time.monotonic()
         served_count = sum(not isinstance(result, RetryLater | OutcomeUnknown) for result in results.values())
         if served_count > 0:
-            self._selector.record_service(index, now)
+            self._selector.record_service(peer, now)
         elif not results or now - sent_at >= timeout_s / 2:
-            self._selector.record_unresponsive(index, sent_at, now)
+            self._selector.record_unresponsive(peer, sent_at, now)
         if served_count < len(calls):
-            self._selector.leave_endpoint(index, now)
+            self._selector.leave_peer(peer, now)
         return [results.get(call_id, failure) for call_id in range(len(calls))]
+
+    def _get_channel(self, peer: Peer, timeout_s: float) -> grpc.Channel:
+        # A channel may dial at any attempt.
+        ip, port = peer.resolve_address(timeout_s)
+        if (channel := self._channels.get(peer)) is None:
+            # The certificate must have the endpoint's host, not the address.
+            names = ("grpc.default_authority", peer.resolver.endpoint), (TLS_NAME_OPTION, peer.resolver.host)
+            target = f"[{quote(ip, ':')}]:{port}" if ":" in ip else f"{ip}:{port}"
+            if self._credentials is None:
+                channel = grpc.insecure_channel(target, CHANNEL_OPTIONS + names)
+            else:
+                channel = grpc.secure_channel(target, self._credentials, CHANNEL_OPTIONS + names)
+            # The channel of a removed peer closes when the last thread releases it.
+            kept = {other: value for other, value in self._channels.items() if not other.is_removed()}
+            self._channels = kept | {peer: channel}
+        return channel
 
     def _run_stream(
         self,
-        endpoint: StreamEndpoint,
+        peer: Peer,
+        channel: grpc.Channel,
         codec: StreamCodec,
         calls: Sequence[tuple[str, Mapping[str, Any]]],
         timeout_s: float,
@@ -92,7 +106,7 @@ class GrpcTransport:
                 results[call_id] = message
             else:
                 messages.append(message)
-        method: Any = endpoint.channel.stream_stream(METHOD_PATH)
+        method: Any = channel.stream_stream(METHOD_PATH)
         stream, reason = method(iter(messages), timeout=timeout_s + self._response_margin_s), "the stream has ended"
         try:
             for response in map(codec.parse_response, stream):
@@ -100,10 +114,10 @@ class GrpcTransport:
         except grpc.RpcError as error:
             # A server of an earlier release has executed nothing.
             if stream.code() == grpc.StatusCode.UNIMPLEMENTED:
-                return build_error("retry_later", f"{endpoint.address} lacks StreamCalls; upgrade it")
+                return build_error("retry_later", f"{peer} lacks StreamCalls; upgrade it")
             reason = str(error)
         except DECODE_ERRORS as error:
             reason = str(error)
         finally:
             stream.cancel()
-        return build_error("outcome_unknown", f"no valid response from {endpoint.address}: {reason}")
+        return build_error("outcome_unknown", f"no valid response from {peer}: {reason}")
