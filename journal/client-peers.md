@@ -53,3 +53,28 @@ No put of the new client failed. With a proxy on only one address of `localhost`
 - A name has the costs of a list. After a proxy's pause of 250 ms, a bucket's creation or deletion is repeated and can end in `outcome_unknown`; it used to wait for 3 s or more.
   Any `retry_later` moves later calls to the next address, and connections stay open, so a client can hold one to each proxy.
 - The simulator has no host names, so only the core's tests run `host_names.rs`.
+
+## The Python clients
+
+A [review](structure-review-0.4.0.md) found three more mechanisms in Python. HTTP calls had a rotation with four records of failures and an order by subnet, the asyncio stream tried all addresses within one dial,
+and `stream_requests` left the name to gRPC. Now `Resolver` keeps one `Peer` per address, and `EndpointSelector` chooses among the peers for all three. The sources are about 30 lines shorter.
+
+| Difference from Rust | Reason |
+|---|---|
+| The order is random within each IP version | Endpoints and the asyncio client's addresses already were. The stream has no health checks, so a zone's consecutive hung addresses would exceed its timeout |
+| An address that leaves the name gets no new attempt | Attempts in progress keep their connections, so none is interrupted. A name server that returns varying subsets can cost a handshake per lookup |
+| A dial repeats a lookup only if it is 2 s old | It used to repeat every one. With a refusal of former addresses, a name server that varies its answer could then prevent every dial |
+
+The first puts of 30 new clients, through a name with 18 addresses in one subnet, without TLS. The addresses were ports in a mock `getaddrinfo`, and those that served led to one real node. Each cell is one run on a machine with a load average of 130:
+
+| The resolver's first six addresses | HTTP before | HTTP after | asyncio after |
+|---|---|---|---|
+| Hang | All failed | Median 0.09 s, at most 4.6 s | 0.26 s, 4.2 s |
+| Refuse connections | 0.18 s, 0.21 s | 0.14 s, 0.20 s | 0.22 s, 0.37 s |
+
+The former asyncio client ignored the mock's ports, so it has no figure. `python/tests/test_endpoint_selection.py` runs its scenarios with a list and with one name, and `test_host_names.py` runs all three transports against proxies with TLS.
+
+**Cost.** A name has the costs of a list here too. An address that refuses connections costs an attempt and its backoff, where the dial used to continue at once, and any rejection moves later calls.
+A call reports its last attempt's error, so an unused `::1` of `localhost` can hide a wrong CA. The resolver's preference for a near address is lost.
+
+**The Go client** is unchanged, and does not use gRPC's resolver. `dialEndpoint` resolves the name and tries its addresses in a random order, each for one attempt's timeout. It keeps no state per address.

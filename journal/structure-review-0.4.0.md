@@ -24,7 +24,7 @@ It examined `4ce5a11a`, and followed a request from the client through the proxy
 | The node's duties | [`NodeDuties`](node-duties.md) | Two lines ask whether the worker has the duties, to send the node's keepalives and queries once. They keep no second state |
 | Rollback protection | [`RollbackProtection`](rollback-protection-interface.md) | Two steps run on other threads |
 | Memory | [The pool](memory-pool.md) | The engine and the log have fixed shares. **A worker's queues have fixed limits of 8 to 32 MiB outside the pool**, which only the 128 MiB per worker accounts for |
-| A name's addresses | [One peer each](client-peers.md) | The connector still orders the addresses of a node's own name. **The Python client keeps its own rotation** |
+| A name's addresses | [One peer each](client-peers.md) | The connector still orders the addresses of a node's own name. The review found a rotation in the Python client, [since replaced](client-peers.md#the-python-clients). **The Go client still tries a name's addresses within one dial** |
 
 **Known issues.** The tests of all 13 are gone or are regular ones. One has a narrower successor: the shares now fit beside a full catalog, but the controller's leader can still
 [exceed its limit](bugs/catalog-exceeds-memory-limit.md#with-the-pool). [Incomplete HTTP requests](bugs/small-requests-exceed-memory-limit.md) were not among the 13, and remain.

@@ -5,7 +5,7 @@
 | Where | Cause | Fix | Test |
 |---|---|---|---|
 | Python, name resolution | `getaddrinfo` has no timeout, so a silent name server blocked a call for as long as the resolver's retries | A thread resolves, and callers share the lookup in progress | `test_time_out_while_name_resolution_blocks` |
-| Python, connecting | Each address of a name, and then the TLS handshake, got the whole timeout: 180 s of 60 with three addresses | They share one deadline | `test_share_one_timeout_among_all_addresses_and_the_handshake` |
+| Python, connecting | Each address of a name, and then the TLS handshake, got the whole timeout: 180 s of 60 with three addresses | They share one deadline | `test_share_one_timeout_among_the_lookup_the_dial_and_the_handshake` |
 | Python, a silent node | The 250 ms for the node's own error came on top of `timeout_s` | They are part of it | `test_wait_for_silent_nodes_no_longer_than_the_timeout` |
 | Rust, `change_cluster` | Each of its three requests had the whole timeout, and it repeated the last without limit while other changes came first | They share one deadline | `limit_all_requests_of_cluster_change_by_one_timeout` |
 

@@ -15,4 +15,4 @@ After one failure the resolver's order still applies, so that clients do not all
 
 **What remained.** Where no prefix tells hung addresses from healthy ones, each still costs a timeout. Six take the Rust client 20 s in virtual time.
 
-**Replaced.** The Rust client now has [one peer per address](../client-peers.md), which removed the changes of address that this page describes. `crates/client/tests/core/host_names.rs` has today's tests.
+**Replaced.** Both clients now have [one peer per address](../client-peers.md), which removed the changes of address that this page describes. `crates/client/tests/core/host_names.rs` and `python/tests/test_endpoint_selection.py` have today's tests.

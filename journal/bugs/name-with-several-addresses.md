@@ -32,3 +32,5 @@ A name with one address is not affected.
 
 The tests of `crates/transport/src/connector.rs`, and `test_leave_the_first_address_of_a_host_when_it_fails` in
 `python/tests/test_name_resolution.py`.
+
+**Replaced.** The Python client now has [one peer per address](../client-peers.md#the-python-clients), which removed the rules on this page. `python/tests/test_endpoint_selection.py` has today's tests.

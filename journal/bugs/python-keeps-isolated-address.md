@@ -39,3 +39,5 @@ Demoting it was rejected: an unavailable shard would demote all live addresses, 
 **Cost.** While a shard is unavailable and all other addresses are lost, calls dial those once in 30 s. For 30 s after its restart, a proxy replaces no other.
 
 **Test.** `test_return_to_an_address_that_was_demoted_long_ago`.
+
+**Replaced.** The Python client now has [one peer per address](../client-peers.md#the-python-clients), which removed the rules on this page. `python/tests/test_endpoint_selection.py` has today's tests.

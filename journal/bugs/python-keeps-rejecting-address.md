@@ -12,3 +12,5 @@ In four runs of the reproducing script, the longest time without a success was t
 **Cost.** While all addresses reject, the client reconnects every 2 s. If all others are demoted, it tries them again every 30 s.
 
 **Test.** `test_leave_an_address_that_rejects_every_attempt_but_not_for_a_demoted_one`.
+
+**Replaced.** The Python client now has [one peer per address](../client-peers.md#the-python-clients), which removed the rules on this page. `python/tests/test_endpoint_selection.py` has today's tests.
