@@ -8,6 +8,7 @@ import unittest
 from pathlib import Path
 
 from client import RunError
+from clock_faults import can_offset_clocks
 from cluster import Cluster
 from contract import probe_contract
 from entry_point import configure_process, write_report
@@ -73,6 +74,8 @@ def run_checks() -> bool:
     configure_process()
     if not enter_namespaces():
         print("skipping the scenarios with network faults or full disks: they require root, nft and ip")
+    if not can_offset_clocks():
+        print("skipping the scenarios with clock faults: they require x86-64 and cc")
     self_tests = unittest.defaultTestLoader.loadTestsFromNames(["test_checker", "test_feature_checks"])
     results = [unittest.TextTestRunner().run(self_tests).wasSuccessful()]
     parts: list[tuple[int, int | None]] = []

@@ -6,6 +6,7 @@ import signal
 import time
 
 from check_listings import get_entry_name
+from check_memory import check_released_memory
 from client import RunError, generate_request_id
 from cluster import Cluster, wait_until
 from contract_objects import OBJECT_PROBES
@@ -205,6 +206,7 @@ async def probe_contract(cluster: Cluster) -> tuple[list[Violation], Json]:
     try:
         for probe in (*probes, *UPLOAD_AND_IMPORT_PROBES, probe_transport):
             await probe(prober)
+        prober.violations += await check_released_memory([node.http_address for node in cluster.nodes])
         prober.expect_equal("exited nodes", [node.id for node in cluster.nodes if node.has_exited()], [])
         for probe in (*OPERATION_PROBES, probe_expiry, probe_quorum_recovery, probe_local_security):
             await probe(prober)

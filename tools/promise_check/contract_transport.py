@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import json
 
-from client import TRANSPORT_ERRORS, encode_request, open_connection
+from client import TRANSPORT_ERRORS, encode_request, open_connection, read_response
 from probe import BUCKET, Prober
 
 MAX_BODY_BYTES = 4 << 20
@@ -48,6 +48,18 @@ async def probe_incomplete_body(prober: Prober) -> None:
     await prober.expect_response("get_object", {"bucket": BUCKET, "key": "truncated"}, 404, "no_such_key")
 
 
+async def probe_slow_upload(prober: Prober) -> None:
+    """`timeout_ms` counts from the first bytes, so a put whose upload outlasts it is not executed."""
+    data = encode_request("/v1/put_object", prober.encode_put("slow-upload", timeout_ms=500))
+    reader, writer = await open_connection(prober.get_address())
+    writer.write(data[:-1])
+    await asyncio.sleep(1.5)
+    writer.write(data[-1:])
+    prober.expect_equal("status of a put that expired during its upload", (await read_response(reader))[0], 503)
+    writer.close()
+    await prober.expect_response("get_object", {"bucket": BUCKET, "key": "slow-upload"}, 404, "no_such_key")
+
+
 async def probe_slow_headers(prober: Prober) -> None:
     reader, writer = await open_connection(prober.get_address())
     writer.write(b"POST /v1/get_status HTTP/1.1\r\nX-Slow: ")
@@ -77,5 +89,5 @@ async def probe_stalled_uploads(prober: Prober) -> None:
 
 async def probe_transport(prober: Prober) -> None:
     await probe_malformed_requests(prober)
-    probes = (probe_incomplete_body, probe_slow_headers, probe_stalled_uploads)
+    probes = (probe_incomplete_body, probe_slow_upload, probe_slow_headers, probe_stalled_uploads)
     await asyncio.gather(*(probe(prober) for probe in probes))

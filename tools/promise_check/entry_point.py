@@ -29,5 +29,5 @@ def write_report(directory: Path, violations: list[Violation], statistics: Json)
             print(f"VIOLATION {violation.promise}: {violation.message[:400]!a}")
     report = {"violation_counts": counts, "violations": reported, **statistics}
     (directory / "report.json").write_text(json.dumps(report, indent=1))
-    totals = {name: value for name, value in statistics.items() if name.endswith(("_count", "_s", "features"))}
+    totals = {name: value for name, value in statistics.items() if name.endswith(("_count", "_s", "_mib", "features"))}
     print(f"{directory.name}: {len(violations)} violations {dict(counts)} {totals}", flush=True)

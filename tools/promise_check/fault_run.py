@@ -7,12 +7,13 @@ from collections.abc import Callable
 
 import disk_damage
 from backup_workload import BackupOptions
+from check_memory import check_peak_memory, check_released_memory
 from churn_faults import MIN_NODE_COUNT, summarize_churn
 from client import Client, ClientConfig, RunError
+from clock_faults import ClockFaultInjector
 from cluster import Cluster
 from history import Json, Violation
 from load_run import check_recorded_calls, create_buckets, read_back, read_back_model, run_load_processes
-from runbook_procedures import RunbookInjector
 
 SPLIT_INTERVAL_S = 2
 RESTORE_PORT_OFFSET = 900
@@ -27,7 +28,7 @@ async def evict_tables(cluster: Cluster, is_stopped: Callable[[], bool]) -> None
         await asyncio.sleep(EVICTION_INTERVAL_S)
 
 
-async def apply_faults(injector: RunbookInjector, options: argparse.Namespace) -> None:
+async def apply_faults(injector: ClockFaultInjector, options: argparse.Namespace) -> None:
     try:
         await asyncio.sleep(3)
         slice_index, slice_count = options.slice
@@ -53,7 +54,7 @@ async def record_and_check(
 ) -> tuple[list[Violation], Json]:
     directory = cluster.directory
     client = Client(config, directory / "main.jsonl", str(seed))
-    injector = RunbookInjector(cluster, client, seed)
+    injector = ClockFaultInjector(cluster, client, seed)
     statistics: Json = {"faults": injector.events}
     try:
         await create_buckets(client)
@@ -63,8 +64,12 @@ async def record_and_check(
         async with run_load_processes(config, directory, seed, options.rate, backup_options) as is_stopped:
             splits = asyncio.create_task(injector.probes.split_shards(SPLIT_INTERVAL_S, is_stopped))
             evictions = asyncio.create_task(evict_tables(cluster, lambda: is_stopped() or not options.memory_mib))
+            memory = asyncio.create_task(check_peak_memory(cluster, options.memory_mib, is_stopped, statistics))
             await apply_faults(injector, options)
         await asyncio.gather(splits, evictions)
+        injector.violations += await memory
+        running_addresses = [node.http_address for node in cluster.nodes if await node.is_ready()]
+        injector.violations += await check_released_memory([config.proxy_address, *running_addresses])
         statistics["churn"] = summarize_churn(injector.events)
         injector.stop_nodes(cluster.nodes, signal.SIGKILL)
         injector.revive_nodes(cluster.nodes, signal.SIGKILL)
