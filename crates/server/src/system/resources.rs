@@ -26,7 +26,7 @@ const HUGE_PAGE_MEMORY_BYTES_PER_WORKER: usize = 256 << 20;
 /// remaining memory from the pool, and nothing that the catalog may need.
 const COLLAPSE_MEMORY_DIVISOR: usize = 16;
 /// With a smaller budget the node uses no huge pages, not even for its write buffers.
-const MIN_COLLAPSE_BUDGET_BYTES: usize = 8 << 20;
+const MIN_COLLAPSE_BUDGET_BYTES: usize = 16 << 20;
 /// Shares of the remaining memory. At worst five write buffers and twice the retained log exist at once. The pool has
 /// what they and the cache leave.
 const LARGE_MEMORY_DIVISORS: MemoryDivisors = MemoryDivisors { cache: 4, buffer: 16, retained_log: 8 };
@@ -268,7 +268,7 @@ mod tests {
             divide_resources(&NodeConfig { worker_count: Some(1), ..build_limited_config(memory_mib) }).1
                 >> 20
         };
-        assert_eq!([128, 256, 384, 512, 1024].map(compute_budget_mib), [0, 0, 9, 22, 0]);
+        assert_eq!([128, 256, 384, 512, 1024].map(compute_budget_mib), [0, 0, 0, 22, 0]);
     }
 
     fn build_limited_settings(memory_mib: usize) -> (NodeSettings, EngineOptions) {
