@@ -25,6 +25,8 @@ survivors. Builds without a difference gave 0.99 to 1.01.
 | **The product: from 50% used, within 22 MiB** | 0.94, 0.96 | 13 to 17 MiB | Kept |
 | A `purge_delay` of 25 ms, against 75% alone | 0.98, 0.98 | 19 MiB more | Not kept. No budget bounds it |
 | Fat link-time optimization, with one codegen unit | 0.93, 0.96 | | Kept, with the default codegen units |
+| Thin link-time optimization, against fat | 1.01, 1.08 | | Not kept |
+| A longest cycle of 6 ms in place of 12 | 0.98, 1.03 | | Not kept. The peer pays for the frames too, so the ratio shows too little. The log thread takes 1.2 µs in place of 0.7 |
 | The 40 MiB of code in huge pages, against the first row | 1.01, 0.99 | 35 MiB | Not kept |
 | Reno in place of BBR | 1.00, 1.00 | | Not kept |
 | The client delays its acknowledgements, with `TCP_QUICKACK` off after each request | 0.99, 0.99 | | Not kept. It costs the client a system call, and on loopback it mostly moves work to the client's core |
@@ -35,7 +37,40 @@ survivors. Builds without a difference gave 0.99 to 1.01.
 |---|---|
 | A fixed arena of huge pages for mimalloc | Not built. mimalloc prefers its first arena, which exists before the limit is known. It also assigns each 32 MiB to one kind of page, so all of the arena could be waste |
 | Huge pages until memory is short | Not built. The untouched parts of the allocator's pages cannot be returned afterwards |
-| **Small pages, and `MADV_COLLAPSE` for dense regions** | Chosen ([`huge_pages.rs`](../crates/server/src/system/huge_pages.rs)). A scan takes about 1 ms per second |
+| **Small pages, and `MADV_COLLAPSE` for dense regions** | Chosen ([`huge_pages.rs`](../crates/server/src/system/huge_pages.rs)). The thread took 0.7% of the core with a scan per second, which the ratio omits; it now scans every 2 s |
 
 Residency alone does not show that a region is dense. If its contents are freed gradually, each collapse would refill it. The thread therefore counts only pages that do not start with zeros,
 and charges the pages that it adds to a budget until they are used or freed. The budget comes out of the [pool](../docs/design/memory.md#the-pool).
+
+### Under overload
+
+`scripts/check-memory --duration-s 3` over HTTP. No node died in any run.
+
+| Limit, MiB | Cases | Peak RSS without huge pages | With them |
+|---|---|---|---|
+| 384 | All 38 | 259 | **353**, and one call on the other bucket timed out |
+| 384 | The 8 largest writes and deletions, twice | 232, 229 | 244, 252 |
+| 448 | All 38 | | 292. No `delete_bucket` succeeded within the 3 s, at a load average of 100 |
+| 512 | All 38 | | 306 |
+
+The 353 MiB did not recur, and we did not find their cause. The smallest budget rose from 8 to 16 MiB because of them, which excludes limits below about 450 MiB.
+
+## The zone's return
+
+At 13,000 operations/s per core, a survivor's worker took 75 to 80% of its core. Merges took up to 8%, and at the return snapshots took another 8% for 6 s, while the p99 of single seconds rose from about 35 to 70 ms.
+Merges now get 1% while a loaded node reads snapshots, unless they are behind. In a run at 15,500 they took 1 to 2% in those seconds.
+
+**The latency gain is not established.** Both survivors need the same setting for that comparison, and the host's noise then dominates. Each cell is one run's worst write p99 in ms, in the outage and around the return.
+
+| Operations/s per core | Before | Merges yield | And a longest cycle of 6 ms |
+|---|---|---|---|
+| 13,000 | 28; 37. An earlier run had 73 at the return | 33; 37 | 26; 34 |
+| 15,500 | 218; 255 | 1,614; 717 | 163; 391 |
+
+The change cannot affect the outage, so the 1,614 show the size of the noise.
+
+## Open
+
+- Profile-guided optimization needs a profile in the repository, and was not tried.
+- TLS takes about 7% of a survivor's core, much of it in cache misses inside rustls, which exposes no address to prefetch. Callers of `memmove` take under 0.7% each.
+- Page faults after the immediate purge cost 2%.
