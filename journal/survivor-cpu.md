@@ -13,7 +13,7 @@ The virtual machine (Intel Xeon, model 207, with a load average of 50 to 90 on i
 - **Batching is fixed.** A temporary patch reports a load of 100% and starts a round every 2 ms, which is about the 32 requests of a saturated round. Otherwise a faster build only makes more rounds.
 
 Three nodes had 1,800 TLS clients, 9M records each and 512 MiB, at 9,200 operations/s per core. The figure is the worker's CPU time per operation over 9 s, about 40 µs, as a ratio of the two
-survivors. Builds without a difference gave 0.99 to 1.01.
+survivors. No run compared equal builds. One position was up to 4% cheaper in the later runs, so only the mean of a swapped pair counts.
 
 ## Each change
 
@@ -30,6 +30,20 @@ survivors. Builds without a difference gave 0.99 to 1.01.
 | The 40 MiB of code in huge pages, against the first row | 1.01, 0.99 | 35 MiB | Not kept |
 | Reno in place of BBR | 1.00, 1.00 | | Not kept |
 | The client delays its acknowledgements, with `TCP_QUICKACK` off after each request | 0.99, 0.99 | | Not kept. It costs the client a system call, and on loopback it mostly moves work to the client's core |
+
+**Together, the two kept changes gave 0.89, 0.96, 0.90 and 0.97, a mean of 0.93.** That is less than the product of their own ratios. This build had the default codegen units,
+which were not measured alone, so one unit may gain about 3% more. Its link took over ten minutes on the busy machine.
+
+### Cost elsewhere
+
+Three nodes for 20 s, with a zone lost at 6 s, in two alternating runs before and after all changes. These workloads have no memory limit, so their heaps already had huge pages.
+
+| Workload | Worst write p99, ms: before | After | CPU per operation, µs: before | After |
+|---|---|---|---|---|
+| `zone-loss.toml` at 40,000 | 33, **64** | 32, 44 | 15.7, 13.3 | 15.1, 13.6 |
+| `many-clients.toml` at 18,000, with 999 TLS clients | 40, 28 | 35, **54** | 33.0, 32.7 | 33.3, 31.0 |
+
+Every operation in those windows succeeded. The runs show neither a gain nor a loss.
 
 ## Huge pages within a budget
 
