@@ -97,3 +97,9 @@ were short of processor time everywhere, and most rejections came from the windo
 
 The whole peak, on 75 machines of 6 cores and 75 load machines of 5, had only three slow server machines, and still [missed](../docs/large-clusters.md#the-whole-peak). So slow machines were not the only cause in the run of `9867e8f`,
 as we had inferred. 22% of the failures were unsent calls. The nodes' rejections were not collected, so the rest is unexplained. As before, the later cuts were worse than the first.
+
+## Finding the cause
+
+The question is which limit rejects the operations of the whole peak, and on which machines. One machine has neither the cores nor the unequal processors. Fifteen nodes and fifteen load machines run at the
+same rate per machine. Every second, each machine records its processes' metrics, its threads' run and wait times, and its packet and disk counters. The report now counts failures by their error message.
+Six small machines first check the procedure. The fixes are then confirmed at the same size, and once each on 75 and on 600 nodes.

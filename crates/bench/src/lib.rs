@@ -5,6 +5,7 @@ pub mod arguments;
 pub mod backlog;
 pub mod capacity;
 pub mod dataset;
+pub mod failure_causes;
 mod generator;
 mod measurements;
 pub mod merge;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::codec;
 
+use crate::failure_causes::FailureCauses;
 use crate::report::{AttemptReport, GeneratorReport, LatencyReport, Report};
 use crate::statistics::{DurationHistogram, Statistics};
 use crate::target::evaluate_target;
@@ -28,6 +29,7 @@ pub struct ScheduleMeasurements {
     pub traffic: Vec<TrafficCounts>,
     pub schedule_lags: DurationHistogram,
     pub attempts: AttemptReport,
+    pub failure_causes: FailureCauses,
     pub first_other_error: Option<String>,
     pub thread_count: usize,
     pub cpu_time_s: f64,
@@ -69,6 +71,7 @@ impl ScheduleMeasurements {
         }
         self.schedule_lags.add_histogram(&other.schedule_lags);
         self.attempts.add_attempts(&other.attempts);
+        self.failure_causes.add_causes(&other.failure_causes);
         self.first_other_error = self.first_other_error.take().or(other.first_other_error);
         self.thread_count += other.thread_count;
         self.cpu_time_s += other.cpu_time_s;
@@ -99,6 +102,7 @@ impl ScheduleMeasurements {
         let outage = Outage::find_longest(self.outages.iter().copied());
         (report.longest_outage_start_s, report.longest_outage_s) = (outage.start_s, outage.length_s);
         report.attempts = self.attempts;
+        report.failure_causes.clone_from(&self.failure_causes);
         report.seconds =
             statistics.build_rows(&self.group_names.iter().map(String::as_str).collect::<Vec<_>>());
         report.windows = statistics.build_windows();

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use zonemeta_protocol::ShardVerification;
 use zonemeta_testbed::{Action, Fault, NodeStatistics};
 
+use crate::failure_causes::FailureCauses;
 use crate::run::{MetricSample, PlacementSample, ResizeReport};
 use crate::share::Share;
 use crate::statistics::{ResultCounts, SecondRow, Window, format_latency};
@@ -60,6 +61,8 @@ pub struct Report {
     pub totals: TotalsReport,
     #[serde(skip_deserializing)]
     pub attempts: AttemptReport,
+    #[serde(skip_deserializing)]
+    pub failure_causes: FailureCauses,
     #[serde(skip_deserializing)]
     pub traffic: TrafficRatios,
     #[serde(skip_deserializing)]
@@ -274,6 +277,11 @@ impl Report {
                  generator's own delay; it needs more cores or an idle machine"
             );
         }
+        let causes = self.failure_causes.list_totals().into_iter();
+        print_entries(
+            "failure",
+            &Vec::from_iter(causes.map(|(cause, count)| format!("{count} times {cause}"))),
+        );
         print_entries("other error", totals.first_other_error.as_slice());
         println!(
             "longest write outage of a shard: {:.3} s from {:.1} s; {:.3} s without unsent probes",

@@ -11,6 +11,7 @@ use super::session::{CallPolicy, Finished, Session};
 use super::{WorkerState, WriteBuilder};
 use crate::arguments::RunPlan;
 use crate::dataset::{GroupDataset, MISSING_SUFFIX, generate_content, get_list_prefix};
+use crate::failure_causes::FailureCauses;
 use crate::report::AttemptReport;
 use crate::schedule::{Schedule, ScheduledOperation};
 use crate::statistics::{DurationHistogram, ResultClass, Sample, Statistics};
@@ -42,6 +43,7 @@ pub struct Measurements {
 pub struct LoadSummary {
     pub schedule_lags: DurationHistogram,
     pub attempts: AttemptReport,
+    pub failure_causes: FailureCauses,
     pub first_other_error: Option<String>,
     pub cpu_time: Duration,
     /// By group.
@@ -203,8 +205,14 @@ impl LoadWorker<'_> {
         }
         let scheduled = step.scheduled;
         let result = self.classify_result(&finished);
+        let second = (scheduled.time_ns / 1_000_000_000) as usize;
+        if let Err(error) = &finished.result
+            && !matches!(result, ResultClass::Succeeded | ResultClass::OtherError)
+        {
+            self.summary.failure_causes.record_failure(second, &error.message);
+        }
         self.samples.push(Sample {
-            second: (scheduled.time_ns / 1_000_000_000) as usize,
+            second,
             group_index: scheduled.group_index,
             kind: scheduled.kind,
             result,

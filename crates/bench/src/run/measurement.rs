@@ -14,6 +14,7 @@ use super::feed::consume_feed;
 use super::monitor::{Monitor, Usage};
 use super::placement::PlacementObserver;
 use super::resizing::execute_resizes;
+use crate::failure_causes::FailureCauses;
 use crate::generator::load::{LoadContext, LoadSummary, Measurements, execute_schedule};
 use crate::generator::probes::{ProbeTargets, send_probes};
 use crate::generator::session::CallPolicy;
@@ -176,7 +177,9 @@ fn collect_measurements(
     usage: &Usage,
 ) -> ScheduleMeasurements {
     let (mut schedule_lags, mut attempts) = (DurationHistogram::default(), AttemptReport::default());
+    let mut failure_causes = FailureCauses::default();
     for summary in summaries {
+        failure_causes.add_causes(&summary.failure_causes);
         schedule_lags.add_histogram(&summary.schedule_lags);
         attempts.add_attempts(&summary.attempts);
     }
@@ -189,6 +192,7 @@ fn collect_measurements(
         traffic: usage.traffic.clone(),
         schedule_lags,
         attempts,
+        failure_causes,
         first_other_error: summaries.iter().find_map(|summary| summary.first_other_error.clone()),
         thread_count: summaries.len(),
         cpu_time_s: usage.generator_cpu_time.as_secs_f64(),
