@@ -85,7 +85,8 @@ impl ThreadLoad {
             REJECTIONS.inc_by(std::mem::take(&mut self.rejection_count));
         }
         if self.limiter.finish_round(now) {
-            let load = self.estimator.record_sample(now, self.clock.read_time());
+            let awake_time = tokio::runtime::Handle::current().metrics().worker_total_busy_duration(0);
+            let load = self.estimator.record_sample(now, self.clock.read_time(awake_time));
             self.max_delay_ms = (MAX_DELAY_MS * compute_level(load)) as u8;
             self.client.set_min_request_interval(self.max_delay_ms);
         }

@@ -30,6 +30,8 @@ pub(crate) struct EventLoop {
     pub clients: ClientConnections,
     pub peers: PeerConnections,
     sweep_at: MonotonicTime,
+    /// The time of creation, plus the duration of every wait for events.
+    awake_time_origin: MonotonicTime,
 }
 
 impl EventLoop {
@@ -40,6 +42,7 @@ impl EventLoop {
             clients: ClientConnections::new(host.clone(), worker_index),
             peers: PeerConnections::new(host.clone(), worker_index, handshakes),
             sweep_at: MonotonicTime::default(),
+            awake_time_origin: read_monotonic_clock(),
             host,
             worker_index,
         })
@@ -92,16 +95,25 @@ impl EventLoop {
         self.clients.write_responses(now);
     }
 
+    /// Returns the total time outside the waits for events.
+    pub fn get_awake_time(&self, now: MonotonicTime) -> Duration {
+        now - self.awake_time_origin
+    }
+
     fn wait_for_events(&mut self, deadline: MonotonicTime) -> io::Result<()> {
         let deadlines = self.clients.find_deadline().into_iter().chain(self.peers.find_deadline());
         let deadline = deadlines.fold(deadline, MonotonicTime::min);
         let inbox = &self.host.inboxes[self.worker_index];
+        let started_at = read_monotonic_clock();
         let should_wait = !self.clients.has_readable_socket()
             && !self.peers.has_readable_socket()
-            && read_monotonic_clock() < deadline
+            && started_at < deadline
             && inbox.start_wait();
         let events = self.poller.wait_for_events(should_wait.then_some(deadline))?;
         inbox.finish_wait();
+        if should_wait {
+            self.awake_time_origin = self.awake_time_origin + (read_monotonic_clock() - started_at);
+        }
         for event in events {
             match event.token >= FIRST_PEER_TOKEN {
                 true => self.peers.handle_event(event),

@@ -147,7 +147,9 @@ impl WorkerDriver {
                     self.worker.set_node_traffic(metrics.get_traffic());
                     self.services.host.slow_log.answer_name_query(&self.worker);
                 }
-                self.worker.record_runnable_time(read_monotonic_clock(), self.runnable_clock.read_time());
+                let now = read_monotonic_clock();
+                let runnable_time = self.runnable_clock.read_time(self.event_loop.get_awake_time(now));
+                self.worker.record_runnable_time(now, runnable_time);
                 self.event_loop.clients.set_max_delay(self.worker.get_request_interval_ms());
             }
         }
