@@ -1,6 +1,7 @@
 //! Changes to a shard's order of preference.
 
 use zonemeta_protocol::{NodeId, Reconfiguration, Rejection, Reply, ShardChange, ShardRequest};
+use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
 
@@ -75,6 +76,34 @@ fn shed_some_leaders_of_an_overloaded_survivor_and_take_them_back() {
     );
     cluster.run_for(40 * SECOND);
     assert_eq!(cluster.count_leaders(first), leader_count);
+}
+
+#[test]
+fn shed_leaders_that_send_snapshots_to_a_returning_node() {
+    let (mut cluster, [first, _, third]) = start_two_survivors();
+    let leader_count = cluster.count_leaders(first);
+    cluster.network.hold_packets(|header| header.kind == Kind::SnapshotChunk);
+    cluster[third].wipe_disk();
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.list_replicas(first).iter().any(|replica| replica.repair_bytes > 0));
+    overload_node(&mut cluster, first);
+    let remaining_count = cluster.count_leaders(first);
+    assert!(3 * remaining_count <= 2 * leader_count, "{remaining_count} of {leader_count} leaders remain");
+    cluster.network.remove_all_rules();
+    cluster.wait_for_health();
+}
+
+#[test]
+fn shed_leaders_to_a_returned_node_that_is_still_repairing() {
+    let (mut cluster, [first, second, third]) = start_two_survivors();
+    overload_node(&mut cluster, second);
+    cluster[third].power_on();
+    cluster.run_for(SECOND);
+    cluster[third].disk.set_engine_faults(EngineFaults { is_warming_cache: true, ..Default::default() });
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.count_leaders(third), 0);
+    overload_node(&mut cluster, first);
+    assert!(cluster.count_leaders(third) >= 3, "{} leaders", cluster.count_leaders(third));
 }
 
 #[test]

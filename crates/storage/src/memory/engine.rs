@@ -36,6 +36,7 @@ pub struct EngineFaults {
     pub staging_space: Option<StagingSpace>,
     /// Makes `flush` fail with [`io::ErrorKind::StorageFull`], where an engine with threads waits for space.
     pub is_disk_full: bool,
+    pub is_warming_cache: bool,
 }
 
 /// The sizes of one staging at which the disk is close to refusing puts, and at which it rejects a chunk.
@@ -306,6 +307,10 @@ impl Engine for MemoryEngine {
         state.flushed_rows = state.rows.clone();
         state.unflushed_writes.clear();
         Ok(())
+    }
+
+    fn is_warming_cache(&self) -> bool {
+        self.get_faults().is_warming_cache
     }
 
     fn get_write_pressure(&self) -> StorageResult<f64> {

@@ -42,13 +42,18 @@ const RECONNECTION_TIME_PER_NODE: Duration = Duration::from_millis(10);
 /// Its multiples are spread evenly over the integers below 65,536.
 const FIBONACCI_HASH_FACTOR: u16 = 40_503;
 
-fn has_recovered(context: &ReplicaContext, peer: &PeerView, shard_id: ShardId) -> bool {
+fn has_recovered(
+    context: &ReplicaContext,
+    peer: &PeerView,
+    shard_id: ShardId,
+    relieves_overload: bool,
+) -> bool {
     let exponent = peer.failure_count.saturating_sub(1).min(MAX_RETURN_DELAY_EXPONENT);
     let base_delay = context.settings.leader_return_delay;
     let shard_hash = (shard_id.0 as u16).wrapping_mul(FIBONACCI_HASH_FACTOR);
     let backoff = if context.view.disk.is_slow { 1 } else { RETURN_DELAY_FACTOR.pow(exponent.into()) };
     let mut delay = base_delay * backoff;
-    if !context.view.disk.is_slow && !context.view.is_congested {
+    if !context.view.disk.is_slow && !context.view.is_congested && !relieves_overload {
         let reconnection_time = RECONNECTION_TIME_PER_NODE * context.map.nodes.len() as u32;
         let return_period = (base_delay + reconnection_time) * RETURN_PERIOD_FACTOR;
         delay += reconnection_time + return_period * shard_hash.into() / u16::MAX.into();
@@ -157,10 +162,15 @@ impl Replica {
         let is_bound = promise_expiry.is_some_and(|expiry| self.is_support_recent(context, expiry, now));
         let peer = context.view.find_live_peer(target.get_node_id());
         let is_stable = peer.is_some_and(|peer| {
+            // The shard cannot return before this node's level has fallen, so such transfers cannot starve a copy.
+            let relieves_overload = context.view.processor.is_overloaded()
+                && context.view.processor.sheds_shard(self.get_shard_id())
+                && !peer.processor.sheds_shard(self.get_shard_id());
             // When all disks become slow at once, the target's latency shows it before its flag does.
             let is_target_suitable = match context.view.disk.is_slow {
                 true => context.view.read_fault.is_some() || peer.disk.sync_latency <= CONGESTED_SYNC_LATENCY,
-                false => !peer.disk.is_repairing && now >= context.congested_until,
+                // An overloaded node sends repair slowly, so its peers would stay in repair for as long as it leads.
+                false => relieves_overload || !peer.disk.is_repairing && now >= context.congested_until,
             };
             // With a voter down, a transfer that times out is followed by an election over the same queue.
             let is_path_usable =
@@ -171,14 +181,17 @@ impl Replica {
                 || self.leadership.as_ref().is_some_and(|leadership| {
                     now - leadership.elected_at >= settling_time.min(FAILURE_BACKOFF)
                 });
-            // A new leader would have to resume the copy, and a shedding level can change every few seconds.
+            // A new leader would have to resume the copy.
             let is_copying = self.iter_followers().any(|follower| follower.progress.find_sender().is_some());
             is_target_suitable
-                && (!is_copying || context.view.disk.is_slow || context.view.is_congested)
+                && (!is_copying
+                    || context.view.disk.is_slow
+                    || context.view.is_congested
+                    || relieves_overload)
                 && is_path_usable
                 && is_network_report_current(context, peer)
                 && is_settled
-                && has_recovered(context, peer, self.get_shard_id())
+                && has_recovered(context, peer, self.get_shard_id(), relieves_overload)
         });
         is_bound
             && (is_stable || self.must_transfer(context))
