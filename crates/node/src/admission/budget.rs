@@ -26,6 +26,10 @@ impl Budget {
         self.total
     }
 
+    pub fn get_bucket_usage(&self, bucket_id: BucketId) -> usize {
+        self.buckets.get(&bucket_id).copied().unwrap_or(0)
+    }
+
     /// Any flow may use the budget up to `limit`. From there to twice `limit`, only a flow whose bucket or
     /// shard holds less than an equal share may. One condition alone would not do: a flooded bucket raises
     /// the usage of all of its shards, and a stalled shard that of all of its buckets.

@@ -13,8 +13,12 @@ use super::fair_queue::FairQueue;
 use super::{AdmissionFilter, Arrival, REQUEST_OVERHEAD_BYTES};
 
 const MAX_QUEUE_BYTES: usize = 8 << 20;
-/// A request that has waited this long, or for its whole timeout, is rejected.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// A request is rejected once it has waited for a quarter of its timeout, within these limits, or for all of it. With
+/// thousands of buckets, even a bucket's only request can wait longer than the lower limit for its turn.
+const MAX_QUEUE_DELAYS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(400)];
+const TIMEOUT_PER_QUEUE_DELAY: u32 = 4;
+/// A bucket with more queued bytes waits for its own requests, so the lower limit applies.
+const MAX_LIGHT_BUCKET_BYTES: usize = 64 << 10;
 /// A shorter delay is a burst, which the queue absorbs. A longer one makes the admission filter limit the flow.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(50);
 /// A burst waits in order of arrival, which costs far less than the fair queue, until it exceeds one of these.
@@ -85,7 +89,7 @@ impl RequestQueue {
 
     /// Returns `None` if the request was queued.
     pub fn push_request(&mut self, now: MonotonicTime, arrival: Arrival) -> Option<QueueDecision> {
-        if is_expired(now, &arrival) {
+        if is_expired(now, &arrival, &self.queued_bytes) {
             return Some(QueueDecision::Reject(arrival));
         }
         if self.requests.is_empty() && self.admission_filter.is_none() {
@@ -122,7 +126,9 @@ impl RequestQueue {
         if self.used_cost >= self.round_cost {
             return None;
         }
-        let get_cost = |arrival: &Arrival| if is_expired(now, arrival) { 0 } else { estimate_cost(arrival) };
+        let get_cost = |arrival: &Arrival| {
+            if is_expired(now, arrival, &self.queued_bytes) { 0 } else { estimate_cost(arrival) }
+        };
         let (cost, arrival) = if let Some(arrival) = self.burst.pop_front() {
             self.burst_bytes -= get_queue_charge(&arrival).amount;
             (get_cost(&arrival), arrival)
@@ -172,8 +178,11 @@ impl RequestQueue {
     }
 }
 
-fn is_expired(now: MonotonicTime, arrival: &Arrival) -> bool {
-    now - arrival.received_at > MAX_QUEUE_DELAY.min(arrival.timeout)
+fn is_expired(now: MonotonicTime, arrival: &Arrival, queued_bytes: &Budget) -> bool {
+    let (delay, [lower_limit, upper_limit]) = (now - arrival.received_at, MAX_QUEUE_DELAYS);
+    delay > lower_limit.min(arrival.timeout)
+        && (delay > upper_limit.min(arrival.timeout / TIMEOUT_PER_QUEUE_DELAY)
+            || queued_bytes.get_bucket_usage(arrival.flow.bucket_id) > MAX_LIGHT_BUCKET_BYTES)
 }
 
 fn get_queue_charge(arrival: &Arrival) -> Charge {
@@ -288,6 +297,28 @@ mod tests {
         assert!(half.len().abs_diff(128) <= 2 && quarter.len().abs_diff(64) <= 2, "{half:?} {quarter:?}");
         assert!(quarter.iter().all(|index| half.contains(index)));
         assert!(list_admitted(4 * ROUND_COST, 180).iter().all(|index| !quarter.contains(index)));
+    }
+
+    #[test]
+    fn serve_each_light_bucket_although_a_turn_of_all_takes_200_ms() {
+        const BUCKET_COUNT: usize = 20 * ROUND_COST;
+        let mut queue = RequestQueue::new(ROUND_COST);
+        let first_counts = run_rounds(&mut queue, 0..1, [1; BUCKET_COUNT]);
+        let later_counts = run_rounds(&mut queue, 1..30, [0; BUCKET_COUNT]);
+        let evaluated_count: usize =
+            first_counts.iter().chain(&later_counts).map(|counts| counts.evaluated).sum();
+        assert_eq!(evaluated_count, BUCKET_COUNT);
+    }
+
+    #[test]
+    fn limit_the_queue_delay_by_the_timeout() {
+        for (timeout_ms, max_delay_ms) in [(50, 50), (200, 100), (1000, 250), (60_000, 400)] {
+            let timeout = Duration::from_millis(timeout_ms);
+            let arrival = Arrival { timeout, ..build_get(build_flow(1, 1), convert_ms(0)) };
+            let results = [max_delay_ms, max_delay_ms + 1]
+                .map(|time_ms| is_expired(convert_ms(time_ms), &arrival, &Budget::default()));
+            assert_eq!(results, [false, true], "timeout_ms={timeout_ms}");
+        }
     }
 
     #[test]

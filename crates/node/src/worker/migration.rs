@@ -29,6 +29,8 @@ use crate::{Completion, ConnectionId, Effect, Input, PeerFrame};
 /// A migration is abandoned once it has held requests for this long, or this many bytes of them.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(40);
 const MAX_HELD_BYTES: usize = 4 << 20;
+/// An overloaded worker's commits often take longer than [`MAX_HOLD_TIME`], and it would reject the requests otherwise.
+const MAX_OVERLOADED_HOLD_TIME: Duration = Duration::from_millis(150);
 /// The pause after an abandoned migration, which bounds the share of a shard's requests that are held in vain.
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -126,9 +128,11 @@ impl Worker {
         let Some(number) = is_possible.then(|| self.node.assignment.begin_migration()).flatten() else {
             return false;
         };
+        let hold_time =
+            if self.get_admission_filter().is_some() { MAX_OVERLOADED_HOLD_TIME } else { MAX_HOLD_TIME };
         self.migrations.phase = Phase::Draining {
             migration: Migration { number, shard_id, target_index },
-            deadline: self.context.now.monotonic + MAX_HOLD_TIME,
+            deadline: self.context.now.monotonic + hold_time,
             held_requests: Vec::new(),
             held_bytes: 0,
         };

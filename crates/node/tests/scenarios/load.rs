@@ -132,9 +132,12 @@ fn reject_request_that_queued_too_long() {
     let (mut cluster, [leader, ..]) = Cluster::start();
     cluster[leader].conditions.are_workers_paused = true;
     let write = cluster.submit_put(leader, SHARD, "key", 1);
-    cluster.run_for(200 * MILLISECOND);
+    cluster.run_for(20 * MILLISECOND);
+    let later_write = cluster.submit_put(leader, SHARD, "later", 1);
+    cluster.run_for(390 * MILLISECOND);
     cluster[leader].conditions.are_workers_paused = false;
     assert!(is_overloaded(&cluster.wait_for_response(write)));
+    cluster.wait_for_commit(later_write);
     assert_eq!(cluster.get_value(SHARD, "key"), None);
 }
 
