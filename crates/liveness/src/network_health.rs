@@ -34,7 +34,7 @@ pub(crate) struct NetworkHealth {
     has_loss: bool,
     shared_loss_until: MonotonicTime,
     delayed_since: Option<MonotonicTime>,
-    /// Since when `local_delay` has exceeded half of [`CONGESTED_DELAY`].
+    /// Since when `local_delay` has been above zero.
     queued_since: Option<MonotonicTime>,
 }
 
@@ -79,7 +79,7 @@ impl NetworkHealth {
         let queued_since = self.queued_since.unwrap_or(now);
         let live_peers = || peers.iter().filter(|peer| peer.is_live && peer.added_at <= queued_since);
         self.local_delay = live_peers().map(|peer| peer.queueing_delay).min().unwrap_or_default();
-        self.queued_since = (self.local_delay > CONGESTED_DELAY / 2).then_some(queued_since);
+        self.queued_since = (!self.local_delay.is_zero()).then_some(queued_since);
         let faster_count =
             live_peers().filter(|peer| peer.local_delay < self.local_delay / CONGESTED_DELAY_FACTOR).count();
         let is_delayed = self.local_delay > CONGESTED_DELAY
@@ -105,6 +105,10 @@ mod tests {
 
     #[test]
     fn keep_local_delay_when_a_peer_is_added_behind_the_queue() {
+        [10, 300].into_iter().for_each(add_peer_behind_queue);
+    }
+
+    fn add_peer_behind_queue(queue_ms: u64) {
         let build_time = |time_s| MonotonicTime::default() + Duration::from_secs(time_s);
         let build_peer = |added_s, delay_ms| PeerView {
             is_live: true,
@@ -113,12 +117,12 @@ mod tests {
             ..PeerView::default()
         };
         let mut health = NetworkHealth::default();
-        health.update_congestion(build_time(1), &[build_peer(0, 300)]);
-        health.update_congestion(build_time(3), &[build_peer(0, 300), build_peer(2, 0)]);
-        assert_eq!(health.local_delay, Duration::from_millis(300));
+        health.update_congestion(build_time(1), &[build_peer(0, queue_ms)]);
+        health.update_congestion(build_time(3), &[build_peer(0, queue_ms), build_peer(2, 0)]);
+        assert_eq!(health.local_delay, Duration::from_millis(queue_ms));
         // The new peer counts once the queue has drained.
         health.update_congestion(build_time(4), &[build_peer(0, 0), build_peer(2, 0)]);
-        health.update_congestion(build_time(5), &[build_peer(0, 300), build_peer(2, 0)]);
+        health.update_congestion(build_time(5), &[build_peer(0, queue_ms), build_peer(2, 0)]);
         assert_eq!(health.local_delay, Duration::ZERO);
     }
 
