@@ -16,6 +16,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Catalog reads at every node](catalog-reads-at-every-node.md)
 - [The change feed](change-feed.md)
 - [Dating changes with a voter down, or after a pause](dating-changes.md)
+- [The assumptions are wider than their goal](assumptions.md)
 - [History checker](checker.md)
 - [Zone losses during churn, on real processes](churn-on-real-nodes.md)
 - [Client failover](client-failover.md)
