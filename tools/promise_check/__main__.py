@@ -76,7 +76,7 @@ def run_checks() -> bool:
         print("skipping the scenarios with network faults or full disks: they require root, nft and ip")
     if not can_offset_clocks():
         print("skipping the scenarios with clock faults: they require x86-64 and cc")
-    self_tests = unittest.defaultTestLoader.loadTestsFromNames(["test_checker", "test_feature_checks"])
+    self_tests = unittest.defaultTestLoader.loadTestsFromNames(["test_checker", "test_client", "test_feature_checks"])
     results = [unittest.TextTestRunner().run(self_tests).wasSuccessful()]
     parts: list[tuple[int, int | None]] = []
     if options.only != "faults":

@@ -29,8 +29,8 @@ from history import (
 
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
-# A response counts as dropped 3 s after the request's timeout_ms. The margin is counted in
-# timer ticks, so that a stall of this process's own event loop does not consume it.
+# A response counts as dropped 3 s after the request's timeout_ms. The margin and the time until the request is
+# sent are counted in timer ticks, so that a stall of this process's own event loop does not consume them.
 MARGIN_TICK_S = 0.1
 MARGIN_TICK_COUNT = 30
 # Below the server's idle timeout, so that a request never races with an idle close.
@@ -126,7 +126,7 @@ async def exchange_bytes(
 
 
 @contextlib.asynccontextmanager
-async def limit_response_time(timeout_s: float) -> AsyncIterator[None]:
+async def limit_response_time(call: Call, timeout_s: float) -> AsyncIterator[None]:
     loop = asyncio.get_running_loop()
     timer: asyncio.TimerHandle
 
@@ -137,8 +137,15 @@ async def limit_response_time(timeout_s: float) -> AsyncIterator[None]:
         else:
             timeout.reschedule(loop.time())
 
+    def wait_for_send(remaining_s: float) -> None:
+        nonlocal timer
+        if call.sent_s or remaining_s < MARGIN_TICK_S:
+            timer = loop.call_at((call.sent_s or loop.time()) + remaining_s, handle_tick, MARGIN_TICK_COUNT)
+        else:
+            timer = loop.call_later(MARGIN_TICK_S, wait_for_send, remaining_s - MARGIN_TICK_S)
+
     async with asyncio.timeout(None) as timeout:
-        timer = loop.call_later(timeout_s, handle_tick, MARGIN_TICK_COUNT)
+        wait_for_send(timeout_s)
         try:
             yield
         finally:
@@ -230,7 +237,7 @@ class Client:
                 if self.tls and not is_streamed:
                     await handshake_permit.enter_async_context(self.handshake_permits[call.node_id])
                 call.start_s = time.monotonic()
-                async with limit_response_time(request.get("timeout_ms", DEFAULT_TIMEOUT_MS) / 1000):
+                async with limit_response_time(call, request.get("timeout_ms", DEFAULT_TIMEOUT_MS) / 1000):
                     if is_streamed:
                         return await self.streams.exchange_call(self.get_address(call.node_id), call, request)
                     data = encode_request(f"/v1/{call.operation}", json.dumps(request).encode())
