@@ -12,9 +12,6 @@ const MAX_TIMELY_DELAY: Duration = Duration::from_millis(60);
 const SHARED_DELAY_FACTOR: u32 = 4;
 /// A pause lasts this many times the queueing delay, so the requests fall as the queue grows.
 const PAUSE_PER_QUEUEING_DELAY: u32 = 8;
-/// After a shorter delay, a call that no follower can relay is sent anyway. Single answers often take that long behind
-/// a short queue, and during a zone's outage each shard has only one follower.
-const MIN_REJECTING_DELAY: Duration = Duration::from_millis(150);
 const MAX_PAUSE: Duration = Duration::from_secs(4);
 
 /// Follows a late answer, and each further request until an answer is timely.
@@ -27,11 +24,6 @@ pub(crate) struct Pause {
 impl Pause {
     pub fn is_active(&self, now: MonotonicTime) -> bool {
         now < self.ends_at
-    }
-
-    /// Whether a call that no follower can relay must fail.
-    pub fn is_rejecting(&self, now: MonotonicTime) -> bool {
-        self.is_active(now) && self.duration > PAUSE_PER_QUEUEING_DELAY * MIN_REJECTING_DELAY
     }
 
     pub fn record_request(&mut self, now: MonotonicTime) {
@@ -78,17 +70,6 @@ mod tests {
         record_answer(&mut pause, 1010, [5, 0, 36]);
         pause.record_request(build_time(1010));
         assert!(!pause.is_active(build_time(1010)));
-    }
-
-    #[test]
-    fn reject_calls_only_after_a_long_delay() {
-        for (delay_ms, expected) in [(150, false), (151, true)] {
-            let mut pause = Pause::default();
-            record_answer(&mut pause, 0, [delay_ms, 0, 36]);
-            assert!(pause.is_active(build_time(1000)));
-            assert_eq!(pause.is_rejecting(build_time(1000)), expected, "delay_ms={delay_ms}");
-            assert!(!pause.is_rejecting(build_time(1300)));
-        }
     }
 
     #[test]

@@ -28,7 +28,7 @@ impl Router {
         let call = &self.calls[key];
         let is_shed = |peer: &&Peer| {
             let is_reported = peer.pending_relay_count > 0 && self.get_time() < peer.congested_until;
-            (is_reported || peer.pause.is_rejecting(self.get_time()))
+            (is_reported || peer.pause.is_active(self.get_time()))
                 && call.can_fail_at_once()
                 && call.options.get_request_timeout() < LONG_TIMEOUT
         };
