@@ -10,8 +10,6 @@ use zonemeta_protocol::MonotonicTime;
 
 /// The time that a slice has waited for the core or the disk counts toward its pause, up to this much.
 const MAX_CREDIT: Duration = Duration::from_millis(30);
-/// The guaranteed share of merges during repair. A zone's return finds its peers at their highest load, and takes seconds.
-const MERGE_SHARE_DURING_REPAIR: f64 = 0.01;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WorkClass {
@@ -45,14 +43,10 @@ impl WorkClass {
 
     /// Returns the pause per unit of work. `backlog` raises the guaranteed share, to a whole core at 1.
     pub fn compute_pause_ratio(self, load: f64, backlog: f64, core_count: usize) -> f64 {
-        self.compute_ratio_for_share(self.get_min_share(), load, backlog, core_count)
-    }
-
-    fn compute_ratio_for_share(self, min_share: f64, load: f64, backlog: f64, core_count: usize) -> f64 {
         let (low_load, high_load) = self.get_load_limits();
         let excess = ((load - low_load) / (high_load - low_load)).clamp(0.0, 1.0);
         // Each step of the backlog multiplies the share by the same factor, so a small one costs requests little.
-        let share = min_share.powf(1.0 - backlog.clamp(0.0, 1.0)) * core_count as f64;
+        let share = self.get_min_share().powf(1.0 - backlog.clamp(0.0, 1.0)) * core_count as f64;
         (1.0 / share - 1.0).max(0.0) * excess * excess
     }
 }
@@ -65,7 +59,6 @@ pub struct ProcessorScheduler {
     worker_count: usize,
     /// By class.
     paused_until: [MonotonicTime; 3],
-    repair_active_until: MonotonicTime,
 }
 
 impl ProcessorScheduler {
@@ -81,12 +74,7 @@ impl ProcessorScheduler {
         cpu_time: Duration,
         backlog: f64,
     ) -> Duration {
-        if class == WorkClass::Repair {
-            self.repair_active_until = now + WorkClass::MAX_PAUSE;
-        }
-        let is_yielding = class == WorkClass::Merge && now < self.repair_active_until;
-        let min_share = if is_yielding { MERGE_SHARE_DURING_REPAIR } else { class.get_min_share() };
-        let ratio = class.compute_ratio_for_share(min_share, self.load, backlog, self.worker_count.max(1));
+        let ratio = class.compute_pause_ratio(self.load, backlog, self.worker_count.max(1));
         let paused_until = &mut self.paused_until[class as usize];
         if ratio == 0.0 {
             return Duration::ZERO;
@@ -122,22 +110,6 @@ mod tests {
             assert_eq!(shares, [8, 8], "thread_count={thread_count}");
         }
         assert_eq!(measure_share(WorkClass::Repair, 0.7, 0.0, 4), 400);
-    }
-
-    #[test]
-    fn pause_merges_longer_during_repair_unless_they_are_behind_or_the_load_is_low() {
-        let compute_pause_ms = |load, backlog, repair_age_ms| {
-            let (mut scheduler, slice) = (ProcessorScheduler::default(), Duration::from_millis(1));
-            scheduler.record_load(load, 1);
-            let repaired_at = MonotonicTime(1_000_000_000);
-            scheduler.charge_slice(repaired_at, WorkClass::Repair, slice, 0.0);
-            let now = repaired_at + Duration::from_millis(repair_age_ms);
-            scheduler.paused_until[WorkClass::Merge as usize] = now;
-            (scheduler.charge_slice(now, WorkClass::Merge, slice, backlog).as_secs_f64() * 1e3 + 0.1) as u64
-        };
-        assert_eq!([0, 250].map(|age_ms| compute_pause_ms(1.0, 0.0, age_ms)), [100, 12]);
-        assert_eq!([0.5, 1.0].map(|backlog| compute_pause_ms(1.0, backlog, 0)), [10, 0]);
-        assert_eq!(compute_pause_ms(0.7, 0.0, 0), 0);
     }
 
     #[test]
