@@ -72,7 +72,7 @@ The 353 MiB did not recur, and we did not find their cause. The smallest budget 
 ## The zone's return
 
 At 13,000 operations/s per core, a survivor's worker took 75 to 80% of its core. Merges took up to 8%, and at the return snapshots took another 8% for 6 s, while the p99 of single seconds rose from about 35 to 70 ms.
-Merges now get 1% while a loaded node reads snapshots, unless they are behind. In a run at 15,500 they took 1 to 2% in those seconds.
+Commit `4980653e` gave merges 1% while a loaded node reads snapshots, unless they are behind. In a run at 15,500 they took 1 to 2% in those seconds.
 
 **The latency gain is not established.** Both survivors need the same setting for that comparison, and the host's noise then dominates. Each cell is one run's worst write p99 in ms, in the outage and around the return.
 
@@ -82,6 +82,14 @@ Merges now get 1% while a loaded node reads snapshots, unless they are behind. I
 | 15,500 | 218; 255 | 1,614; 717 | 163; 391 |
 
 The change cannot affect the outage, so the 1,614 show the size of the noise.
+
+**It is removed.** With it, `row_repair_fills_disk` refused 20 of 670 puts in one run on an overloaded machine. [That repair](bugs/row-repair-takes-space-of-puts.md) needs merges to return its space, but
+we did not prove the cause: six more runs with the change refused none, and peaked at 78 to 84 MiB. Twelve without it refused none either, and peaked at 76 to 83.
+
+## The build profile
+
+Fat link-time optimization was at first part of the release profile. Two binaries then took 12 minutes to build, `cargo test --release` linked every test that way, and six scripts had to turn it off.
+It now has its own profile, `dist`. No test runs that build; only the measurements do.
 
 ## Open
 
