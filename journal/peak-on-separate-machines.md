@@ -103,3 +103,5 @@ as we had inferred. 22% of the failures were unsent calls. The nodes' rejections
 The question is which limit rejects the operations of the whole peak, and on which machines. One machine has neither the cores nor the unequal processors. Fifteen nodes and fifteen load machines run at the
 same rate per machine. Every second, each machine records its processes' metrics, its threads' run and wait times, and its packet and disk counters. The report now counts failures by their error message.
 Six small machines first check the procedure. The fixes are then confirmed at the same size, and once each on 75 and on 600 nodes.
+
+The run on 600 nodes left one more question: do the pause's rejections cause its failures, or prevent worse ones? Sixty nodes do not show them, so loads with the old and the new client run on one cluster of that size.
