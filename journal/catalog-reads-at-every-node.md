@@ -35,7 +35,7 @@ simulation scales its machine down to 6,000 packets/s, but not its 1,000 reports
 A run takes 26 minutes and 64 GB, so it was not repeated with a faster controller, or with warm clients.
 
 At `7fde289e`, after the changes for [congested regions](congested-regions.md), no packet queue exceeds 50 ms from second 2, and every shard is writable 0.71 s after the cut. Calls still time out in
-seconds 2 to 4, which is 14% of those before the cut. We infer that they wait for the clients' limit on pending dials.
+seconds 2 to 4, which is 14% of those before the cut. We inferred that they wait for the clients' limit on pending dials, which [a longer run](peak-on-separate-machines.md#1000-simulated-nodes) does not support.
 
 ## What stays central
 

@@ -104,4 +104,61 @@ The question is which limit rejects the operations of the whole peak, and on whi
 same rate per machine. Every second, each machine records its processes' metrics, its threads' run and wait times, and its packet and disk counters. The report now counts failures by their error message.
 Six small machines first check the procedure. The fixes are then confirmed at the same size, and once each on 75 and on 600 nodes.
 
-The run on 600 nodes left one more question: do the pause's rejections cause its failures, or prevent worse ones? Sixty nodes do not show them, so loads with the old and the new client run on one cluster of that size.
+### What the counters showed
+
+The 2.5 idle cores were misleading: two of each machine's six cores were not the node's. A survivor needs 110,000 to 130,000 requests/s, and serves 120,000 to 165,000, depending on its processor. Disk caps and write pressure explained little, and the proxies shed almost nothing.
+
+| Run on 15 nodes | Finding |
+|---|---|
+| 1: `f71aeb85`, load machines of 5 cores | One load machine lost 2.7 cores to its host. Its clients' windows caused 93% of all failures and every outage above 3 s |
+| | A proxy whose cores were 2% idle measured a load of 69%, so it batched nothing. The scheduler's times omit steal time |
+| | During a zone's return, a node that had lost 2.4 cores kept 22 leaders for 8 s, and rejected up to 260,000 requests/s. It fell to 4 leaders once its snapshots had ended |
+| 2: the same, load machines of 8 cores, and four busy loops on one survivor's cores during the return | 4.5 to 7.4% of all operations, and up to 55% of listings, failed for 12 s. That node kept 33 leaders for 8 s. On another, 106,000 requests/s expired in the queue |
+| 3: with the first version of the changes, on slower processors, at optimization level 2 | Every survivor was near its limit, and up to 2% failed throughout the cut. The node with the busy loops still kept 20 leaders, because the returned nodes were repairing. They were waiting for its snapshots |
+| 4: with the first four changes, on faster processors | 99.98 and 99.99% from 5 s after two cuts. The node with the busy loops had only 11 leaders before them, so it tests little. Outages of up to 3.7 s remained, on load machines that lost 5 of 8 cores |
+
+These machines also run the tunnel's kernel threads on cores 2 and 3. The worker on core 2 waited 40% of the time, against about 20% on the others. The last run therefore gives the nodes cores 0, 1, 4 and 5.
+
+### Changes
+
+| Change | Evidence of its own gain |
+|---|---|
+| The load is at least the time outside the wait for events, which includes steal time | One pair of runs on 60 nodes: 99.91 and 100% before the cut, with five and two slow machines. Not conclusive |
+| An overloaded node sheds leaders while it sends snapshots, and to nodes that are repairing or have just returned | Two scenario tests. Not isolated on real machines |
+| A light bucket's request may queue for up to 400 ms, because a turn of 2,000 buckets takes longer than 100 ms | A unit test. The first version applied to every bucket, and kept a flooded one's backlog for too long |
+| A migration may hold requests for 150 ms on an overloaded worker | None. A tenth of the similar waits of transfers exceeded 70 ms, and the limit was 40 |
+| New peers do not hide a local delay below 25 ms either | None. On 600 nodes, the median delay fell from 5 to 0 ms when the standbys were created, and rejections rose from 2,000 to 55,000/s |
+| A paused node's calls fail only after a delay of 150 ms, instead of 60 | **No gain**; see below |
+
+Wrong guess: that transfers from an overloaded node time out. None of 988 did, so a longer timeout was removed again.
+
+No two of these runs had the same machines, and the last also has larger load machines and other cores. The gain of [the whole peak](../docs/large-clusters.md#the-whole-peak), from 96.8 to 99.5% in the run of `5320919e` to 99.56 to 99.997%,
+is therefore not attributed to any one change. In it, three load machines made 97% of the windows' rejections. The most runs in a partition stayed between 37 and 52 from second 28 on, and write pressure rejected up to 16,000 requests/s near the end.
+
+### 600 nodes again
+
+Sixty nodes with the same load per machine show almost no failure, and had a median queue of under 5 ms. On 600 nodes with the first four changes, it was 5 to 15 ms during the cut, and 80% of the failures were calls for a paused node, whose shards had no other follower.
+The [pause](congested-regions.md) is newer than `741c87d`, so we suspected a regression. The question for one more cluster of that size was whether its rejections cause those failures, or prevent worse ones.
+
+| Calls fail after a delay of | 600 nodes: success before the cut; during it; slow machines during it | Simulation of 18 nodes, a quarter slow: success from 4 s after the cut | At `--packet-rate 1700`: the first two seconds with failures |
+|---|---|---|---|
+| 60 ms | 96.1%; 71.5%; 11 | 98 to 100% | 89 and 87% |
+| 100 ms | | 94 to 98% | 91 and 88% |
+| **150 ms** | 96.4%; 67.7%; 21 | 84 to 90% | 95 and 89% |
+| 200 ms | | 92 to 99% | 96 and 92% |
+
+Each cell is one run. That cluster had 24 slow machines, and was overloaded with either client, so it did not test the short queues for which the change is meant. The value was chosen before that run, and **nothing measured favours it over 60 ms**.
+Whether `741c87d` is better on the same machines remains unknown.
+
+With both clients, about 150 shards had over 25 probes that found no serving node, for up to 40 s, and one from 20 s before the cut. The survivors counted 1,000 to 2,200 voters without a leader throughout the cut, and some links queued for 2 to 6 s. We have not shown why their elections failed.
+
+### 1,000 simulated nodes
+
+With 15 s before the cut, no operation fails from second 6 on. Cold clients still open 57,000 connections per second then, so the rate of dials alone does not explain the first seconds, as we had inferred. With 150 and 399 nodes and the same load per client,
+no call times out. On 1,000, one machine's packet queue is 130 to 320 ms long for three seconds. The run takes 65 GB, and was not repeated.
+
+### Not done
+
+- A client takes a stall of its own virtual machine for congestion, and a window with little traffic then stays closed for 3 to 5 s.
+- The requests that wait for a failover overload the survivors for 2 to 5 s.
+- Standbys still do not avoid slow nodes, and map changes still leave from the controller.
