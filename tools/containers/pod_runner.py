@@ -20,7 +20,7 @@ from conftest import PROGRAM_DIRECTORY, TIMEOUT_S, wait_until
 
 DOCKERFILE = (Path(__file__).parents[2] / "Dockerfile").read_text()
 ENTRYPOINT = json.loads(re.findall(r"^ENTRYPOINT (.*)", DOCKERFILE, re.MULTILINE)[0])
-BINARY_DIRECTORY = re.findall(r"^COPY .*/release/zonemeta (.*)", DOCKERFILE, re.MULTILINE)[0]
+BINARY_DIRECTORY = re.findall(r"^COPY .*/dist/zonemeta (.*)", DOCKERFILE, re.MULTILINE)[0]
 
 
 class NetworkNamespace:
