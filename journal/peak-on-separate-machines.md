@@ -147,7 +147,7 @@ The [pause](congested-regions.md) is newer than `741c87d`, so we suspected a reg
 | **150 ms** | 96.4%; 67.7%; 21 | 84 to 90% | 95 and 89% |
 | 200 ms | | 92 to 99% | 96 and 92% |
 
-Each cell is one run. That cluster had 24 slow machines, and was overloaded with either client, so it did not test the short queues for which the change is meant. The value was chosen before that run, and **nothing measured favours it over 60 ms**.
+Each cell is one run. That cluster had 24 slow machines, and was overloaded with either client, so it did not test the short queues for which the change is meant. The value was chosen before that run, and **nothing measured favours it over 60 ms**, so `72c78127` is reverted.
 Whether `741c87d` is better on the same machines remains unknown.
 
 With both clients, about 150 shards had over 25 probes that found no serving node, for up to 40 s, and one from 20 s before the cut. The survivors counted 1,000 to 2,200 voters without a leader throughout the cut, and some links queued for 2 to 6 s. We have not shown why their elections failed.
