@@ -16,6 +16,9 @@ use crate::time::{MILLISECOND, Nanos, SECOND};
 use crate::world::{CheckResult, World, get_node_id, get_node_index};
 use crate::zone_rollback::ZoneRollback;
 
+/// A delayed frame takes up to 4 s, and can then wait in a paused worker.
+const MAX_WITNESS_DELAY: Nanos = 10 * SECOND;
+
 struct DamagedDisk {
     node: usize,
     /// The process that ran when the damage happened.
@@ -34,6 +37,8 @@ pub struct Damage {
     disk_ids: BTreeMap<usize, DiskId>,
     /// Per node: an earlier image of its current disk.
     images: BTreeMap<usize, VirtualDisk>,
+    /// Per node: when its disk was last replaced by an outdated or damaged copy.
+    replaced_at: BTreeMap<usize, Nanos>,
     /// A running node, and the time until which starting nodes waive it. No disk is damaged afterwards, because a
     /// waiver accepts the loss that a rollback would cause.
     pub waiver: Option<(usize, Nanos)>,
@@ -267,7 +272,21 @@ impl World {
         let disk = damage(self, self.machines[node].disk.copy_image());
         self.record_damage(node, process_number, disk.read_log_sequence(&directory).is_err());
         self.machines[node].disk = disk;
+        self.damage.replaced_at.insert(node, self.get_time());
         true
+    }
+
+    /// A delayed message from before a rollback can prove it after its repair. The disk then counts as damaged again.
+    pub fn record_late_witness(&mut self, node: usize, reason: &str) {
+        let is_recent = |&time: &Nanos| self.get_time() <= time + MAX_WITNESS_DELAY;
+        if !self.damage.is_damaged(node)
+            && reason.contains("has seen")
+            && self.faults.0.get("message_delay") > Some(&0)
+            && self.damage.replaced_at.get(&node).is_some_and(is_recent)
+        {
+            self.activity.add_count("rollbacks_proved_after_repair", 1);
+            self.record_damage(node, self.machines[node].process_number, true);
+        }
     }
 
     /// Whether the node's replicas are current, and no peer can still object to its disk.

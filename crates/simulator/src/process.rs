@@ -151,6 +151,7 @@ impl World {
 
     pub fn abandon_disk(&mut self, node: usize, reason: &str) -> CheckResult {
         tracing::info!("abandons its disk: {reason}");
+        self.record_late_witness(node, reason);
         if !self.damage.is_damaged(node) {
             return Err(format!("node {} abandoned an undamaged disk: {reason}", get_node_id(node)));
         }

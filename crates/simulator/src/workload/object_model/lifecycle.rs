@@ -4,9 +4,9 @@ use zonemeta_checker::{LifecycleExpectation, check_lifecycle, group_changes};
 use zonemeta_protocol::{BucketUpdate, ChangePage, LifecycleRule, Operation, Timestamp};
 
 use super::EXPIRING_BUCKET;
-use crate::faults::MAX_CLOCK_ERROR_MS;
+use crate::faults::{MAX_CLOCK_ERROR_MS, MAX_RATE_ERROR};
 use crate::random::Random;
-use crate::time::{MILLISECOND, Nanos, ORIGIN_WALL_MS, SECOND};
+use crate::time::{Clock, MILLISECOND, Nanos, ORIGIN_WALL_MS, SECOND};
 use crate::world::{CheckResult, World};
 
 /// Whatever is due must expire within this time after the faults, by the clock of its shard.
@@ -40,9 +40,11 @@ impl World {
             let workers = (0..self.machines.len()).flat_map(|node| self.iter_workers(node));
             let lag_ms =
                 workers.map(|worker| worker.get_statistics().lifecycle_clock_lag_ms).max().unwrap_or(0);
-            if lag_ms > start_time.0 - ORIGIN_WALL_MS {
+            // Until then, a leader's slow monotonic clock adds to it.
+            let max_drift_ms = MAX_EXPIRY_DELAY / MILLISECOND * MAX_RATE_ERROR / Clock::TRUE_RATE;
+            if lag_ms > start_time.0 - ORIGIN_WALL_MS + max_drift_ms {
                 return Err(format!(
-                    "a lifecycle clock lags by {lag_ms} ms; expected at most the duration of the faults"
+                    "a lifecycle clock lags by {lag_ms} ms; expected at most the duration of the faults, and the drift"
                 ));
             }
             self.activity.add_count("lifecycle_clock_lags", (lag_ms > MAX_CLOCK_ERROR_MS).into());
