@@ -7,7 +7,9 @@ use zonemeta_client::Options;
 use zonemeta_client::recovery::{
     RecoveryDecision, RecoveryInventory, RecoveryPlanner, build_reconciliation_probe,
 };
-use zonemeta_protocol::{Error, NodeId, Operation, Output, Position, Reply, RequestBody, ShardId};
+use zonemeta_protocol::{
+    Error, NodeId, Operation, Output, Position, ReplicaStatus, Reply, RequestBody, ShardId,
+};
 
 use super::Absences;
 use crate::clients::Caller;
@@ -112,9 +114,15 @@ impl World {
     }
 
     /// Runs `admin waive` for a shard that has kept its quorum. A recovered shard must not need that.
+    /// The child of a split that a voter has missed waits with its parent, which has the child's range on that node.
     fn waive_awaited_nodes(&mut self, shard_id: ShardId) {
-        let replicas = self.list_replicas().remove(&shard_id).unwrap_or_default();
-        let replicas = replicas.into_iter().filter(|(_, replica)| replica.descriptor.get_era() == 0);
+        let mut shards = self.invariants.map.iter().flat_map(|map| &map.shards);
+        let start = shards.find(|shard| shard.id == shard_id).map(|shard| shard.range.start.clone());
+        let replicas =
+            self.list_replicas().into_values().flatten().filter(|(_, ReplicaStatus { descriptor, .. })| {
+                let has_range = start.as_ref().is_some_and(|start| descriptor.range.contains(start));
+                (descriptor.id == shard_id || has_range) && descriptor.get_era() == 0
+            });
         replicas
             .flat_map(|(_, replica)| replica.awaited_nodes)
             .for_each(|id| self.waive_node(get_node_index(id)));
