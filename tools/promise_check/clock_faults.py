@@ -68,7 +68,7 @@ class ClockFaultInjector(RunbookInjector):
     async def step_wall_clocks(self) -> None:
         """One zone's clocks step before another zone's outage, or during it.
 
-        They are not ahead after a step during the outage, because `modified_at` may then be late.
+        They are not ahead after a step during the outage, because `modified_at` may then be late in any bucket.
         """
         stepped_zone, lost_zone, _ = self.shuffle_zones()
         async with self.control_clocks(stepped_zone) as set_offsets:
@@ -77,6 +77,8 @@ class ClockFaultInjector(RunbookInjector):
                 await asyncio.gather(self.measure_write_availability([]), asyncio.sleep(STEP_INTERVAL_S))
                 await self.require_clock_error(stepped_zone[0], before_s)
                 self.stop_nodes(lost_zone, signal.SIGKILL)
+                for outage in self.outages[-len(lost_zone) :]:
+                    outage.clock_lead_s = max(before_s, 0)
                 await asyncio.gather(self.measure_write_availability(lost_zone), asyncio.sleep(STEP_INTERVAL_S))
                 set_offsets(during_s, 0)
                 await asyncio.gather(self.measure_write_availability(lost_zone), asyncio.sleep(STEP_INTERVAL_S))
