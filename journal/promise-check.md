@@ -419,7 +419,18 @@ Three runs on `cb2f6dbd` reported a violation:
 
 ### The repetition after the freeze
 
-[The docs](../docs/development/promise-check.md#result) have the results. Six slices on `5320919e` were repeated, one of them twice, with the same seeds and limits:
+| Commit | Nodes | Faults | Calls | Longest wait for a write or a named node | Violations |
+|---|--:|---|--:|--:|---|
+| `5320919e` | 3 | All scenarios, in three slices | 1.56 million | 3.2 s | None |
+| `5320919e` | 9 | All scenarios, in six slices | 2.61 million | 3.7 s | None |
+| `5320919e` | 9 | An earlier run of slice 4 | | Over 120 s | **`recovery`**: a survivor was killed 1 s into a split during an outage, which is a [known issue](../docs/known-issues.md#outages) |
+| `5320919e` | 3 | Five scenarios with `--memory-mib 128` | 186,000 | 3.0 s | None |
+| `5552285e`, at optimization level 1 | 3 and 9 | Six scenarios each | 566,000 | 3.2 s | None |
+| `2154aa3c` | 3 | All scenarios, in three slices, and five with `--memory-mib 128` | | | None |
+| `2154aa3c` | 9 | All scenarios, in six slices at once, beside a build and the tests | | | **`explicit_answer`** in two slices: 17 large puts had no answer after 8 s, at one node and one proxy |
+| All three | 3 | The contract probes | | | None |
+
+Six slices on `5320919e` were repeated, one of them twice, with the same seeds and limits:
 
 | Runs | Report | Cause |
 |---|---|---|
@@ -449,6 +460,31 @@ Three runs on `cb2f6dbd` reported a violation:
 | The error rules of the Go and asyncio clients | Correct by reading |
 | `a55932e7`, `fb8d7887`, `7ec1bf23` | Correct by reading. The reference model now passes fingerprints through markers too |
 | `8e049655`, `67e40d06`, `7d653db8`, exemptions of the simulator | Each is limited to documented behavior: a late commit, a listed wait, and a recreation during a scan |
+
+## The seventh check
+
+It covers the changes from `f71aeb85` to `d60a295d`. A model that wrote none of the system listed the promises that they could break. [The docs](../docs/development/promise-check.md#result) have the results.
+
+| Promise | Source | How it is checked |
+|---|---|---|
+| A change is dated within its call, with one zone's clocks wrong or stopped, also during an outage | `change-feed.md` | **New:** two scenarios preload a library that offsets a node's clocks. The build of `f71aeb85` fails them with 12 `change_feed` violations, for changes dated before their call |
+| A node stays within `memory_mib`, also with huge pages | `memory.md` | **New:** the peak resident memory, with `--memory-mib`. At 512, the load reaches only 184 MiB; the reproductions of `limits/` and `storage/` fill smaller limits |
+| The pool's reservations end with their requests | The same | **New:** the metrics of the nodes and the proxy after the load, and after stalled uploads |
+| `timeout_ms` counts from a request's first bytes | `http-api.md` | **New:** a put whose upload outlasts it is refused, and not executed. `explicit_answer` covers the rest |
+| A ready node tolerates the loss of another zone | `containers.md` | The loss of each zone as the previous one returns, and after a rolling restart |
+| The refactored rollback protection and replica states lose no write | Guarantees 1 and 2 | The scenarios with old, empty and damaged disks |
+| Leaders that move during a repair change no answer | Guarantee 2 | The linearizability of every run. No scenario overloads a node until it sheds leaders |
+| A restore's imports skip no history that exists | Guarantees 10 and 16 | Both kinds of restore, the export and the probes of imports |
+
+Not checked here: a name with several IP addresses, and readiness at a new address. The end-to-end tests and `tools/containers` have those.
+
+### Findings of the seventh check
+
+| Report | Diagnosis | Resolution |
+|---|---|---|
+| `explicit_answer` for 9 large puts at a partitioned node, on 9 nodes with seed 44, as in the sixth check | The check wrote them 3.3 to 4.9 s after it had started their timers, and as late to every other node. The node had 4.1 to 5.1 s for a timeout of 5 s. It answered its other 258 large puts of that period within 5.34 s of their send | An error of the check, which [was known](#explicit_answer-the-timeout-started-too-late-on-both-sides) and left in. `91e2aa4f` counts the time before the send in ticks, like the margin, so a wait for a connection still counts. An independent review found it as strict. The slice then passed |
+| `lifecycle` for 8 records dated 60 s late, and for their 8 missing expiries, which the check had not awaited | One clock was 60 s ahead, and another voter had just been killed. A record of a bucket with rules takes the later of two clocks, so that it cannot expire early. `lifecycle.md` said so, and `change-feed.md` contradicted it. Earlier runs of the scenario had not shown it | The page is corrected, and it is a known issue. The check accepts a lead up to the injected offset, only during that outage, and awaits the expiry. Four repetitions of the scenario then had 12 such records, and no violation. Breaking the tie by the absent voter's clock, as `committed_at` does, was not tried |
+| `recovery` on `2d4a2278`: a paused node exited | SIGHUP, when the shell that had launched the run exited. A stopped `sleep` gets it too | None; the docs warn of it |
 
 ## Results before 0.4.0
 

@@ -26,6 +26,9 @@ Three of the four refusals named the relocation; we did not keep the text of the
 | Three nodes with TLS at 9,000 operations/s, a third of the workload's rate: nine restarts and the switch | None of 764,425 operations failed, no violation, and no shard was unwritable for over 0.22 s |
 | Nine nodes with every operation: two upgrades and rollbacks, one after SIGKILL, two rebuilds, a third upgrade and the switch | No violation in 277,125 calls, and no log line about damage. The old binary then refused its directory, and changed no file |
 
+The script passed again on `d60a295d`, with the same two parts: none of 764,425 operations failed, no shard was unwritable for over 0.21 s, and 286,336 calls had no violation.
+At a load average of 120, seven windows missed the p99 of 50 ms, which the script does not require. On `2d4a2278`, it also passed with nine nodes at 27,000 operations/s.
+
 Just before the freeze, the 66 Python tests of 0.3.0 passed against the new nodes. The changelog's upgrade steps also worked on a TLS cluster of 0.3.0, with old and renewed certificates and both command lines.
 
 A wrong guess on the way: the upgraded zone seemed to stay down for its peers. The old harness had entered a network namespace at its first restart.
@@ -66,6 +69,16 @@ None showed a lost write or a wrong answer. These did not simply pass:
 | `added_node_hears_no_peer`, `empty_node_at_new_address`, `node_serves_another_cluster` | No move starts | Other programs had nearly filled the machine's disk; the first named `no_disk_space` | They pass on a tmpfs |
 
 With the epoch advanced before the bucket's deletion, `import_into_recreated_bucket` has every import refused, as [documented](../docs/api/object-model.md#import). An upgraded cluster is never in epoch 0, so the changelog lists that as a breaking change.
+
+### The repetition on `d60a295d`
+
+All 93 scripts ran, with the changed procedures above, and 91 were correct. Those include the eight of `overlap/` and the one of `scale/`. The load average was 60 to 165.
+
+| Script | Result | Cause |
+|---|---|---|
+| `deletes_free_no_space` | Fails | The known issue |
+| `split_request_starves_planner` | **Fails**: 1 replica was rebuilt in 45 s, of 60 required | It needs more processor time than the machine had. In three simultaneous pairs at load averages of 125 and more, `d60a295d` rebuilt 53, 21 and 13, and `f71aeb85` 49, 2 and 19. `2d4a2278` rebuilt 115 at a load average of 25. The later build has no such run |
+| `slow_garbage_page_stalls_node` | Passes with a wait of 0.5 s in its setup | A new cluster listed no garbage for 60 to 150 ms, on `f71aeb85` too. By reading, its shards wait for the list of holds |
 
 ### A quadratic search of the boot marker
 

@@ -1,6 +1,6 @@
 # A put with a timeout of 5 s had no answer after 8 s
 
-**Found by** a [promise check](../../docs/development/promise-check.md#result) of nine nodes on an overloaded machine: 17 puts of 50 KB, from bursts of 400, at one node and one proxy.
+**Found by** a [promise check](../promise-check.md#the-repetition-after-the-freeze) of nine nodes on an overloaded machine: 17 puts of 50 KB, from bursts of 400, at one node and one proxy.
 
 **Wrong guess.** A body might wait for memory before its timeout starts. No body waits: one without memory is refused at once, and a call's wait for memory is subtracted from its timeout.
 
@@ -19,6 +19,7 @@ subtracted the time since the socket last received data. That missed three waits
 | Answer to a put of 2.3 MB | 8.51 s | 5.04 s |
 
 The run's history was not kept, so which wait caused the 17 is unknown. Their bodies fit the receive buffer, which leaves the first and the last, or a stall that spanned the deadline.
+The report recurred after these fixes, and that record showed [a fourth cause, in the check](../promise-check.md#findings-of-the-seventh-check).
 
 **Cost.** An upload that takes longer than its `timeout_ms` now gets `retry_later`.
 
