@@ -54,4 +54,16 @@ Presumably an isolated entry node without a replica answers `WrongShard`, and is
 
 Every variant helps on average, but each has had a run that is worse than the unchanged client's, so `WrongShard` is not the whole cause.
 
-**Test.** `test_partition_during_surge_ends_within_ten_seconds` is the expected failure.
+## With client windows
+
+`test_partition_during_surge_leaves_every_shard_writable_within_ten_seconds` replaced the expected failure. At `44a20555` it failed once with proxies, at 10.65 s, while the machine's load average was two to three times its cores.
+Without the probes that a client's full window had not sent, the longest outage was 4.2 s. A shard gets one probe per second, and a client sends about a quarter of its calls then.
+
+To look for a regression, 12 runs of that build and 12 of `f71aeb85` ran eight at a time, which overloaded the machine further.
+
+| Build | Every shard writable after, in seconds | Runs with an outage from second 4, before the surge, to the end |
+|---|---|--:|
+| `f71aeb85` | 2.8, 3.5, 4.3, 4.4, 6.1, 6.4, 8.4, 9.2 | 4 |
+| `44a20555` | 3.4, 4.3, 5.2, 5.3, 7.4, 7.7, 8.2, 8.6 | 4 |
+
+They show no difference, and little margin. We attribute the last column to the machine, but did not confirm that. The test is unchanged, and the cause is not fixed.
