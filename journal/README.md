@@ -50,6 +50,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Running hundreds of real nodes](large-clusters.md)
 - [One small file disabled the last intact rows](last-intact-rows.md)
 - [The latency tail of `production.toml`](latency-tail.md)
+- [Measuring the goals of 0.4.0 on nine nodes](nine-node-measurements.md)
 - [Processor time of a survivor](survivor-cpu.md)
 - [Shedding the leaders of an overloaded node](leader-shedding.md)
 - [Review against libraries and Linux](library-review.md)

@@ -54,5 +54,5 @@ both the saving and the extra packets would be larger; we did not run that.
   four unsaturated ones: four cores need 15 µs at 168,000 and 11 µs at 232,000.
 - That the limit was CPU. Unpinned workers waited for each other's cores, and that wait counts as load, so the node delayed its clients at
   62% use.
-- That one core would fail below 66,000 and four below 232,000. Every step of the [final comparison](../docs/design/workers.md#measurements) passed, so it
+- That one core would fail below 66,000 and four below 232,000. Every step of the [final comparison](superseded-figures.md#workers) passed, so it
   found neither limit. Release 0.1.0 also passed its highest step, 168,000, with 5 to 10% less CPU per operation and a longer p99.

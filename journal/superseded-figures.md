@@ -39,7 +39,15 @@ Commit `f9d7664` against release 0.1.0, with 150 million records.
 
 ## Workers
 
-Release 0.1.0, in runs that alternated with [those of `0e0fa4d`](../docs/design/workers.md#measurements).
+Each figure is the worst of three runs at the highest rates that were tried.
+
+| Version | Cores | Operations/s per node | Runs that met the target | p99 of writes; lookups | CPU per operation |
+|---|--:|--:|---|---|---|
+| `0e0fa4d` | 1 | 66,000 | 3 of 3 | 39 ms; 18 ms | 10.7 µs |
+| | 4 | 168,000 | 3 of 3 | 19 ms; 8 ms | 15.1 µs |
+| | 4 | 232,000 | 3 of 3 | 29 ms; 12 ms | 11.4 µs |
+
+Release 0.1.0, in runs that alternated with those:
 
 | Version | Cores | Operations/s per node | Runs that met the target | p99 of writes; lookups | CPU per operation |
 |---|--:|--:|---|---|---|
@@ -57,5 +65,6 @@ lookup took 481 ms.
 | Case | Version | Runs | Operations/s per core | Share of the roofline | Writable | p99 | CPU; packets per operation | Target |
 |---|---|---|---|---|---|---|---|---|
 | `zone-loss.toml` | `2e8bebc` | 3 | 33,000 | 57% | 0.68 s | **57; 56** ms | 21 µs | Met in two |
+| | `f6efe23` | 3 | 40,000 | 69% | 0.68 s | **424; 219** ms | 17 µs | **Missed** in all three; 98.0% success in the worst window |
 | Its first 7 s | 0.1.0 | 3 | 40,000 | 69% | | **56**; 13 ms | | **Missed** in all three |
 | `peak.toml` for 12 s | 0.1.0 | 3 | 9,200 | | | **10.4**; 4.99 ms | 86 µs | Writes miss |
