@@ -242,4 +242,4 @@ comparisons do not show what has changed since `9415cd46`. The run at 5,500 miss
 ## Open
 
 - **9,200 needs about 15% less processor time on a survivor**, by our estimate. [Huge pages and link-time optimization](survivor-cpu.md) have since saved about 7%.
-- [Later runs](nine-node-measurements.md) have the highest rate that meets the target, and the rebuild at 9,200.
+- [Later runs](nine-node-measurements.md) met the target at 9,200 once, and measured the rebuild. 20,000 operations/s and the run of 12 minutes are not measured.

@@ -71,9 +71,21 @@ Three runs of `hot-range-zone-down.toml --nodes 6` had 56,665, 171,564 and 24,89
 
 ## Third series: `d60a295d`
 
-THIRD
+`production.toml` by the method of the second series, on new images. [The manual](../docs/performance.md#the-production-workload) has the latencies. The host was contended for much of the series:
+the preload took 521 s, against 242 s in the second. After each run at 9,200 came one at a lower rate, which fell by 1,000 after a miss. Runs are in their order.
+
+| Lost zone | Operations/s per core | Steal time, s | Unsuccessful operations | Outage's median write p99, ms | Busiest survivor: CPU; reads/s; MiB/s read | CPU per operation, µs | Merges | Target |
+|---|--:|--:|--:|--:|---|--:|---|---|
+| 0 | 9,200 | 1,525 | 1,550,116 | Failed | 79%; 8,200; 38 | 82.7 | Runs grew from 19 to 26 | Missed |
+| 0 | 7,500 | 907 | 94 | 83 | 90%; 8,600; 44 | 95.4 | | Missed |
+| 1 | 9,200 | 21 | 0 | 26 | 88%; 9,200; 42 | 79.9 | | **Met** |
+| 1 | 6,500 | 1 | 0 | 17 | 84%; 6,900; 31 | 109.1 | | **Met** |
+| 2 | 9,200 | 8 | 1 | 40 | 92%; 9,300; 44 | 81.3 | From 20 to 24 | Missed |
+| 2 | 6,500 | 670 | 109,121 | 23 | 87%; 6,700; 30 | 108.5 | From 20 to 25 | Missed |
+
+Three of the four misses had much steal time, unlike that of zone 2 at 9,200. No rate can be called safe from these runs. `d60a295d` still let merges yield to snapshots, which `44a20555` removed, so the released code may differ at the return.
 
 ## Not measured
 
-- The run of 12 minutes, and runs that alternate with 0.3.0 on `production.toml`. [Earlier commits](latency-tail.md#release-040-against-030) have such pairs.
+- 20,000 operations/s, the run of 12 minutes, and runs that alternate with 0.3.0 on `production.toml`. [Earlier commits](latency-tail.md#release-040-against-030) have such pairs.
 - The share of capacity that the change feed costs.
