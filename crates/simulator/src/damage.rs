@@ -276,12 +276,11 @@ impl World {
         true
     }
 
-    /// A delayed message from before a rollback can prove it after its repair. The disk then counts as damaged again.
+    /// A witness from before a rollback can prove it after its repair. The disk then counts as damaged again.
     pub fn record_late_witness(&mut self, node: usize, reason: &str) {
         let is_recent = |&time: &Nanos| self.get_time() <= time + MAX_WITNESS_DELAY;
         if !self.damage.is_damaged(node)
             && reason.contains("has seen")
-            && self.faults.0.get("message_delay") > Some(&0)
             && self.damage.replaced_at.get(&node).is_some_and(is_recent)
         {
             self.activity.add_count("rollbacks_proved_after_repair", 1);
