@@ -5,7 +5,7 @@ The last long run was that of `078979a`: one of 100,000 seeds [failed](bugs/stan
 
 ## Runs
 
-All ran at the lowest priority on 26 cores of a busy machine, and got between a fiftieth and all of them. Idle cores ran 2,300 seeds per minute.
+All ran at a low priority on 24 to 32 cores of a busy machine, and got between a fiftieth and all of them. Idle cores ran 2,300 seeds per minute.
 
 | Commit | Seeds | Failed | With `--churn` | Failed |
 |---|---|--:|---|--:|
@@ -14,6 +14,14 @@ All ran at the lowest priority on 26 cores of a busy machine, and got between a 
 | `08e8b2b7` | 23,800 below 26,000 | 11 | 130 | 0 |
 | `fb8d7887` | 26,000 to 58,699 | 6 | 1,020 on this commit and the next | 0 |
 | `6ae04510` | 58,700 to 99,999, and 0 to 25,999 | 5 | | |
+| `f71aeb85` | | | 2,000 to 6,999 | 0 |
+| `5e14e09e` | 0 to 599 | 0 | 4,800 from 7,000 | 0 |
+| `3b1e2685` | 21,900 from 100,000 | 2 | 5,800 from 15,000 | 0 |
+| `e815645e` | 0 to 16,199 | 1 | 4,200 from 20,000 | 0 |
+| `89e3fc98` | 0 to 5,999 | 0 | | |
+| `d60a295d` | 0 to 79,999 | 5 | 1,000 from 30,000 | 0 |
+
+The last run got 400 to 4,500 seeds per minute beside the release's other tests. 100,000 seeds need about 15 processor hours, and 100,000 with `--churn` 30 to 40.
 
 ## Failures
 
@@ -35,6 +43,13 @@ All ran at the lowest priority on 26 cores of a busy machine, and got between a 
 | 48597 | Check | A full disk cut a log, and a late consumer lacked its oldest changes. The engine estimated the log at 324 KiB, although it held under 200 small changes: an estimate includes the blocks at both ends, and parts of the write buffers | A consumer may expire only if a leader's estimate exceeded 256 KiB while a disk was full, or in the next 3 s |
 | 15521, 73240, 95728 | Check | Several nodes rebooted together, which is a listed wait. The operator read the status after 4 s. But a node starts up to 2 s later, and then counts a peer with cut data links as live for 2.3 s. In 95728 it named that peer 25 ms after the read. The shard served with its standbys, so the failure looked like a stalled repair | The operator reads after 5 s. The limits still count from 4 s |
 | 19936 | Check | A put with an unknown outcome waited 20 s in a paused node, and then committed in a shard that needed no recovery. The history after a recovery omitted such writes | It keeps those that are still in a worker's queue, are unresolved, and belong to a shard that was not recovered |
+| 101781 | Outage | Only a [move's source](bugs/move-source-keeps-only-entries.md) had the entries that the standbys had skipped | Fixed in `e815645e` |
+| 8286 at `e815645e` | Stall | Workers of three nodes paused, after a data cut and a power loss. Probes were late on nearly all links of a healthy node, so it counted as lossy, and its only follower withheld support. It committed writes, but had no lease and could not transfer, which needs that support | Known issue |
+| 120647 | Check | A move's target failed just after its promotion, at cluster version 6, which [cannot repair that](bugs/promotion-of-failed-target.md) | Exempt before the upgrade. The seed's schedule changed before it could confirm that |
+| 6878 | Check | After a power loss of all nodes, a leader's clock ran 10% slow, and added 2 s to the lag of the lifecycle clock | The bound includes that drift |
+| 17849, 63277 | Check | A peer's witness proved a real rollback 2 s and 7 ms after its repair, and the node abandoned the disk | Allowed within 10 s of the rollback. The disk then counts as damaged again |
+| 33094 | Check | The child of a missed split waited with its parent. The operator read only the child's status, which named no node | It reads the parent's too |
+| 78175 | Not confirmed | After a zone's return, seven creations of an existing bucket got `outcome_unknown` with "already exists", each within 25 ms. The check allows six, for one stale connection per client, but five processes had restarted | Open. No answer was wrong |
 
 One wrong answer was found on real processes instead: a restart added the host's uptime to the lifecycle clock. No check bounded `modified_at` from above.
 One does now while the clocks are correct, and it finds that bug in seed 10.
@@ -43,6 +58,7 @@ One does now while the clocks are correct, and it finds that bug in seed 10.
 
 `mutations/run` found all 32 at `eb0e465d`, in 40 minutes with incremental builds. Four patches no longer applied, and were rewritten. Three are found by scenario tests, which it now runs.
 `keep-removed-leader` took 530 seeds instead of 91, and `keep-absent-vote` 182.
+At `d60a295d`, with the checks corrected for seeds 6878 and 17849, it found all 33, after at most 212 seeds.
 
 Four tests of lost writes had never been seen to fail. With the fixes of `5ffdf3bb`, `2be525bd`, `683debd3` and `4ddc9c58` disabled in one build, each failed at its own assertion.
 
