@@ -19,7 +19,7 @@ All ran at a low priority on 24 to 32 cores of a busy machine, and got between a
 | `3b1e2685` | 21,900 from 100,000 | 2 | 5,800 from 15,000 | 0 |
 | `e815645e` | 0 to 16,199 | 1 | 4,200 from 20,000 | 0 |
 | `89e3fc98` | 0 to 5,999 | 0 | | |
-| `d60a295d` | 0 to 79,999 | 5 | 1,000 from 30,000 | 0 |
+| `d60a295d` | 0 to 99,999 | 7 | 1,000 from 30,000 | 0 |
 
 The last run got 400 to 4,500 seeds per minute beside the release's other tests. 100,000 seeds need about 15 processor hours, and 100,000 with `--churn` 30 to 40.
 
@@ -50,6 +50,8 @@ The last run got 400 to 4,500 seeds per minute beside the release's other tests.
 | 17849, 63277 | Check | A peer's witness proved a real rollback 2 s and 7 ms after its repair, and the node abandoned the disk | Allowed within 10 s of the rollback. The disk then counts as damaged again |
 | 33094 | Check | The child of a missed split waited with its parent. The operator read only the child's status, which named no node | It reads the parent's too |
 | 78175 | Not confirmed | After a zone's return, seven creations of an existing bucket got `outcome_unknown` with "already exists", each within 25 ms. The check allows six, for one stale connection per client, but five processes had restarted | Open. No answer was wrong |
+| 89408 | Stall | After the loss and the removal of one node, the decommission of another did not end within 30 s. Every shard served | Not diagnosed |
+| 98626 | Outage | Under lasting faults, one shard accepted no write for 10 s | Not diagnosed |
 
 One wrong answer was found on real processes instead: a restart added the host's uptime to the lifecycle clock. No check bounded `modified_at` from above.
 One does now while the clocks are correct, and it finds that bug in seed 10.
