@@ -12,12 +12,14 @@ use crate::{ClusterId, Error, NodeId};
 
 /// The newest version of client messages, peer messages, heartbeats and log entries that this build understands, and the
 /// version of a new cluster.
-pub const WIRE_VERSION: u32 = 7;
+pub const WIRE_VERSION: u32 = 8;
 /// The oldest version that this build works with.
 pub const MIN_WIRE_VERSION: u32 = 6;
 pub const SUPPORTED_VERSIONS: RangeInclusive<u32> = MIN_WIRE_VERSION..=WIRE_VERSION;
 
 /// What a program may use only from some version on. Code tests a feature, never a version's number.
+///
+/// Variants are in the order of their versions: those after `NamedCredentials` require version 8.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
     /// Follows the wire version of a connection's other end, not the cluster version.
@@ -59,7 +61,7 @@ pub enum Feature {
 
 impl Feature {
     pub const fn get_min_version(self) -> u32 {
-        7
+        if self as u8 <= Feature::NamedCredentials as u8 { 7 } else { 8 }
     }
 
     #[inline]
