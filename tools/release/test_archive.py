@@ -6,12 +6,14 @@ import subprocess
 import tarfile
 from pathlib import Path
 
+from conftest import PROGRAM_DIRECTORY
+
 ROOT = Path(__file__).parents[2]
 RELATIVE_LINK = re.compile(r"\]\(([^():#\s]+)[#)]")
 
 
 def test_include_the_target_of_every_relative_link():
-    output = subprocess.check_output([ROOT / "scripts/release"], text=True)
+    output = subprocess.check_output([ROOT / "scripts/release", PROGRAM_DIRECTORY], text=True)
     with tarfile.open(ROOT / output.splitlines()[-1]) as archive:
         names = archive.getnames()
         targets = {
