@@ -27,7 +27,7 @@ From there on, replay needs no order between the scan and the changes: a version
 |---|---|
 | A manifest and a change file per partition | 144 partitions at one flush a second are 25M puts a day |
 | A chain of segments, each created if absent | It fences a second writer, but a lost last segment looks like an earlier end |
-| One change file and one replaced manifest per process | Chosen. Data files have random names and never change, so any manifest is valid, and a second writer can only lose progress |
+| One change file and one replaced manifest per process | Chosen, and since [numbered](backup-manifests.md). Data files have random names and never change, so any manifest is valid |
 
 Every 32 small change files are merged, which bounds the manifest and a restore's reads.
 

@@ -36,6 +36,18 @@ fn describe_malformed_output(expected: &str) -> Error {
 }
 
 impl ScanProgress {
+    /// Keeps the scan that is further ahead, or of two complete ones the earlier, which restores more times.
+    pub fn merge_progress(&mut self, other: ScanProgress) {
+        let is_other_preferred = match (self.is_complete, other.is_complete) {
+            (true, true) => other.time < self.time,
+            (false, false) => other.position.0[..] > self.position.0[..],
+            (_, is_other_complete) => is_other_complete,
+        };
+        if is_other_preferred {
+            *self = other;
+        }
+    }
+
     /// Returns the request of `scan_objects`, whose records stay packed and need no bucket names.
     pub fn build_operation(&self, range: &PositionRange) -> Operation {
         let start = Position(self.position.0.to_vec().into()).max(range.start.clone());

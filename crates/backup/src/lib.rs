@@ -7,6 +7,7 @@
 mod buckets;
 mod capture;
 mod data_files;
+mod expiry;
 mod join;
 mod manifest;
 mod replay;

@@ -25,17 +25,24 @@ pub struct Plan {
     pub started_at: Timestamp,
     /// The previous generation has the changes up to this time, and this one has the later ones. `None` after a gap.
     pub previous_end: Option<Timestamp>,
+    /// The hold of the latest complete scan that these changes continue. Release 0.4.0 omits it.
+    #[serde(default)]
+    pub previous_hold_id: Option<u64>,
     /// Above every version that the source had assigned.
     pub version_floor: u64,
     /// The partitions of each share.
     pub shares: Vec<Vec<String>>,
 }
 
-/// The durable progress of one share. Any version of it is valid, so concurrent writers can only lose progress.
+/// The durable progress of one share. Each version is created once under its sequence number, and has all the progress of
+/// its predecessor. The highest counts, so neither a second writer nor a delayed request can remove a restorable time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
     /// Its own, so that a file from another share or backup is detected.
     pub name: String,
+    /// 0 if it was never stored, or by release 0.4.0, which only replaces the file `name`.
+    #[serde(default)]
+    pub sequence: u64,
     pub hold_id: u64,
     /// By partition.
     pub scans: Vec<ScanProgress>,
@@ -94,16 +101,54 @@ impl Manifest {
         }
     }
 
-    /// Decodes a later version of this manifest.
-    pub fn decode_update(&self, bytes: &[u8]) -> Result<Manifest, Error> {
-        let manifest: Manifest = decode_document(&self.name, bytes)?;
+    /// Decodes a later version of this manifest from the file `name`.
+    pub fn decode_update(&self, name: &str, bytes: &[u8]) -> Result<Manifest, Error> {
+        let manifest: Manifest = decode_document(name, bytes)?;
         let get_identity = |manifest: &Manifest| {
             (manifest.name.clone(), manifest.hold_id, manifest.scans.len(), manifest.feeds.len())
         };
         if get_identity(&manifest) != get_identity(self) {
-            return Err(describe_damage(&self.name, "it belongs to another share or plan"));
+            return Err(describe_damage(name, "it belongs to another share or plan"));
         }
         Ok(manifest)
+    }
+
+    /// Makes this manifest a successor of `stored`, which another writer has stored since `base`, the predecessor of this one.
+    ///
+    /// Any scan is valid with any sequence of change files, because each sequence starts before every scan.
+    pub fn merge_stored(&mut self, stored: Manifest, base: &Manifest) {
+        let has_only_own_changes = (&stored.change_files, stored.catalog_time)
+            == (&base.change_files, base.catalog_time)
+            && stored.find_resolved_time() <= self.find_resolved_time();
+        let other = if has_only_own_changes {
+            self.sequence = stored.sequence;
+            stored
+        } else {
+            std::mem::replace(self, stored)
+        };
+        self.merge_scans_and_expiries(other);
+    }
+
+    /// Adds the progress that release 0.4.0 has made after a rollback.
+    pub fn merge_unsequenced(&mut self, mut other: Manifest) {
+        if other.find_resolved_time() > self.find_resolved_time() {
+            other.sequence = self.sequence;
+            std::mem::swap(self, &mut other);
+        }
+        self.merge_scans_and_expiries(other);
+    }
+
+    fn merge_scans_and_expiries(&mut self, other: Manifest) {
+        self.scans.iter_mut().zip(other.scans).for_each(|(scan, other)| scan.merge_progress(other));
+        for (hold_id, time) in other.restorable_until {
+            let latest = self.restorable_until.entry(hold_id).or_default();
+            *latest = time.max(*latest);
+        }
+    }
+
+    /// Whether some process has stored it.
+    pub fn is_started(&self) -> bool {
+        self.sequence > 0 || self.feeds.iter().any(|feed| feed.cursor.is_some())
     }
 
     /// Returns the latest time that the scan saw, once it is complete.

@@ -10,6 +10,8 @@ pub struct Generation {
     pub plan: Plan,
     /// By share. One without a file has no progress.
     pub manifests: Vec<Manifest>,
+    /// Why it may have had more progress than `manifests` show. If the plan is affected, that has no shares.
+    pub damage: Option<Error>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -31,7 +33,7 @@ pub struct Interval<'a> {
 impl Generation {
     pub fn new(number: u64, plan: Plan) -> Generation {
         let manifests = (0..plan.shares.len()).map(|index| Manifest::new(number, &plan, index)).collect();
-        Generation { number, plan, manifests }
+        Generation { number, plan, manifests, damage: None }
     }
 
     /// Returns the latest time that the scan saw, once every share has completed it.
@@ -86,7 +88,18 @@ impl Backup {
         present: Option<Timestamp>,
     ) -> Result<Interval<'_>, Error> {
         let intervals = self.list_intervals();
-        let Some(&latest) = intervals.last() else { return Err(self.describe_incompleteness()) };
+        let Some(&latest) = intervals.last() else {
+            return Err(self.find_damage(0).cloned().unwrap_or_else(|| self.describe_incompleteness()));
+        };
+        if as_of.is_none()
+            && let Some(damage) = self.find_damage(latest.generations[0].number)
+        {
+            let message = format!(
+                "{}; its latest time is unknown, and the last one that --as-of can restore is {}",
+                damage.message, latest.end
+            );
+            return Err(Error::new(damage.code, message));
+        }
         let Some(as_of) = as_of.filter(|&time| time <= latest.end || Some(time) > present) else {
             return Ok(latest);
         };
@@ -97,12 +110,21 @@ impl Backup {
                 let texts = Vec::from_iter(
                     chains.map(|chain| format!("from {} to {}", chain[0].start, chain[0].end)),
                 );
-                Error::invalid_argument(format!(
-                    "--as-of is {as_of}; expected a time {}",
-                    texts.join(", or ")
-                ))
+                let message = format!("--as-of is {as_of}; expected a time {}", texts.join(", or "));
+                match self.find_damage(0) {
+                    Some(damage) => Error::new(damage.code, format!("{message}, because {}", damage.message)),
+                    None => Error::invalid_argument(message),
+                }
             },
         )
+    }
+
+    /// Returns the latest damage from the generation `min_number` on.
+    fn find_damage(&self, min_number: u64) -> Option<&Error> {
+        let generations = self.generations.iter().rev();
+        generations
+            .take_while(|generation| generation.number >= min_number)
+            .find_map(|generation| generation.damage.as_ref())
     }
 
     fn describe_incompleteness(&self) -> Error {

@@ -57,11 +57,64 @@ fn restore_from_the_latest_complete_scan_and_never_across_a_gap() {
         [None, Some(vec![3, 4]), None]
     );
 
-    // A second writer has replaced a manifest with an older one.
+    // Release 0.4.0 has replaced a manifest with an older one.
     backup.generations[0].manifests[1].feeds[0].resolved_time = Some(Timestamp(25));
     assert_eq!([25, 26].map(|as_of| select_generations(&backup, as_of, None)), [Some(vec![1]), None]);
     backup.generations.drain(..3);
     assert!(backup.select_interval(None, None).unwrap_err().message.contains("00000004/manifest-1.json"));
+}
+
+#[test]
+fn expire_a_generation_only_after_its_time_its_hold_and_any_later_recovery_hold() {
+    let chain = [(1, None), (2, Some(20)), (3, None), (4, Some(40)), (5, Some(50))];
+    let mut backup = Backup::default();
+    for (number, previous_end) in chain {
+        let mut generation =
+            build_generation(number, previous_end, &[(Some(10 * number + 5), 10 * number + 10)]);
+        generation.plan.hold_id += u64::from(number > 2) << ERA_SHIFT;
+        generation.plan.restorable_until = Timestamp(100 + number);
+        backup.generations.push(generation);
+    }
+    let list_numbers = |hold: Option<(u64, HoldState)>, now| {
+        let holds = hold.map(|(hold_id, state)| GarbageHold {
+            hold_id,
+            name: String::new(),
+            buckets: Vec::new(),
+            state,
+            duration_s: 1,
+            created_at: Timestamp(0),
+            expires_at: Timestamp(0),
+        });
+        let expired = backup.list_expired_generations(holds.as_slice(), Timestamp(now));
+        Vec::from_iter(expired.iter().map(|generation| generation.number))
+    };
+    assert_eq!(list_numbers(None, 102), [1]);
+    assert_eq!(list_numbers(None, 200), [1, 2, 3, 4]);
+    assert_eq!(list_numbers(Some((1, HoldState::Finished)), 200), [3, 4]);
+    assert_eq!(list_numbers(Some((1 << ERA_SHIFT, HoldState::Recovery)), 200), [3, 4]);
+    assert_eq!(list_numbers(Some((1 << ERA_SHIFT, HoldState::Released)), 200), [1, 2, 3, 4]);
+}
+
+#[test]
+fn keep_the_earliest_scan_and_the_stored_changes_when_merging_manifests() {
+    let build_manifest = |scan_time, resolved_time, sequence, file_name: &str| Manifest {
+        sequence,
+        change_files: vec![FileRecord::new(file_name.into(), &[])],
+        ..build_generation(1, None, &[(scan_time, resolved_time)]).manifests.remove(0)
+    };
+    let base = build_manifest(None, 10, 1, "base");
+    for (own_scan, stored_scan, stored_end, stored_file, expected) in [
+        (Some(40), Some(15), 20, "stored", (Some(15), 20, "stored")),
+        (Some(12), Some(15), 60, "stored", (Some(12), 60, "stored")),
+        (None, Some(15), 20, "base", (Some(15), 50, "own")),
+        (Some(40), None, 60, "base", (Some(40), 60, "base")),
+    ] {
+        let mut manifest = build_manifest(own_scan, 50, 1, "own");
+        manifest.merge_stored(build_manifest(stored_scan, stored_end, 7, stored_file), &base);
+        let (scan_time, end) =
+            (manifest.find_scan_time().map(|time| time.0), manifest.find_resolved_time().unwrap().0);
+        assert_eq!((manifest.sequence, (scan_time, end, &manifest.change_files[0].name[..])), (7, expected));
+    }
 }
 
 #[test]

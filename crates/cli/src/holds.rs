@@ -10,6 +10,9 @@ use crate::backup::RESTORE_HOLD_PREFIX;
 use crate::output::format_table_with_header;
 use crate::session::Session;
 
+/// 1,000 years. The hold of a restore expires in the year 9999.
+const MIN_PERMANENT_HOLD_MS: u64 = 1000 * 365 * 86_400_000;
+
 #[derive(clap::Subcommand)]
 pub enum HoldCommand {
     /// List the holds
@@ -53,7 +56,10 @@ pub async fn run_hold_command(session: &Session, command: HoldCommand) -> Result
         HoldCommand::RetireSource => {
             let mut holds = client.list_garbage_holds().await?.holds;
             holds.retain(|hold| {
-                hold.name.starts_with(RESTORE_HOLD_PREFIX) && hold.state != HoldState::Released
+                // An operator can choose such a name too, but not a hold without an expiry.
+                hold.name.starts_with(RESTORE_HOLD_PREFIX)
+                    && hold.expires_at.0 > hold.created_at.0 + MIN_PERMANENT_HOLD_MS
+                    && hold.state != HoldState::Released
             });
             for hold in &holds {
                 client.release_garbage_hold(hold.hold_id).await?;

@@ -1,6 +1,6 @@
 //! Writes buckets and their versions in listing order, so the last line of a file says where to resume.
 
-use std::fs::{File, OpenOptions};
+use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, BufReader, BufWriter, Seek, SeekFrom, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::mpsc;
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
-    BucketInfo, Error, ErrorCode, Feature, ListObjects, ListVersions, ObjectVersion, Partition, Timestamp,
-    VersionPage,
+    BucketInfo, ClusterId, Error, ErrorCode, Feature, ListObjects, ListVersions, ObjectVersion, Partition,
+    Timestamp, VersionPage,
 };
 use zonemeta_storage::OsFileSystem;
 
@@ -83,7 +83,10 @@ pub async fn export_objects(session: &Session, mut arguments: ExportArguments) -
     let buckets = list_source_buckets(session, Options::with_timeout(timeout)).await?;
     let (sender, receiver) = mpsc::channel(QUEUED_PAGE_COUNT);
     let (file, header, start, hold) = if arguments.resume {
-        let (file, header, start) = reopen_file(&arguments.file, &buckets)
+        // A cluster below version 7 writes no source.
+        let is_upgraded = Feature::GarbageHolds.is_enabled(client.get_placement(None).await?.cluster_version);
+        let cluster_id = if is_upgraded { Some(session.fetch_cluster_id().await?) } else { None };
+        let (file, header, start) = reopen_file(&arguments.file, &buckets, cluster_id)
             .with_context(|| format!("cannot resume {:?}", arguments.file))?;
         let hold = match &header.hold {
             Some(record) => Some(ExportHold::resume_hold(&client, timeout, record).await?),
@@ -177,7 +180,11 @@ async fn list_source_buckets(session: &Session, options: Options) -> Result<Vec<
 fn create_file(path: &Path) -> Result<Option<File>> {
     let open_file = || OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
     let file = (path != Path::new("-")).then(open_file).transpose();
-    file.with_context(|| format!("cannot create {path:?}; to continue an export, pass --resume"))
+    let file =
+        file.with_context(|| format!("cannot create {path:?}; to continue an export, pass --resume"))?;
+    // A `--resume` that gets the lock first finds no header, and releases it.
+    file.iter().try_for_each(File::lock).with_context(|| format!("cannot lock {path:?}"))?;
+    Ok(file)
 }
 
 pub(super) fn build_bucket_line(
@@ -202,8 +209,16 @@ fn evict_cached_pages(file: &File) -> io::Result<()> {
 }
 
 /// Removes a partly written last line, and all lines of the last bucket if `buckets` has other properties for that name.
-fn reopen_file(path: &Path, buckets: &[SourceBucket]) -> Result<(File, Header, ResumePoint)> {
+fn reopen_file(
+    path: &Path,
+    buckets: &[SourceBucket],
+    cluster_id: Option<ClusterId>,
+) -> Result<(File, Header, ResumePoint)> {
     let mut file = OpenOptions::new().read(true).write(true).open(path)?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another export is still writing it; end that process first"),
+        result => result.context("cannot lock it")?,
+    }
     evict_cached_pages(&file)?;
     let mut reader = LineReader::new(BufReader::with_capacity(BUFFER_BYTES, &file));
     let (mut start, mut bucket_start, mut has_bucket_changed) =
@@ -221,7 +236,10 @@ fn reopen_file(path: &Path, buckets: &[SourceBucket]) -> Result<(File, Header, R
                 ensure!(
                     header.partition.is_none(),
                     "it is the export of a partition; repeat that with a new file"
-                )
+                );
+                if let Some(source) = header.source.filter(|source| Some(source.cluster_id) != cluster_id) {
+                    bail!("it is an export of cluster {}; expected one of this cluster", source.cluster_id);
+                }
             }
             Some(Line::Bucket(bucket)) => {
                 // A second line of a bucket only turns on its versioning.

@@ -16,7 +16,7 @@ use crate::session::Session;
 /// Without `--source-inventory`, an import allows for this many epochs that the source has taken since the export.
 const ASSUMED_EPOCH_COUNT: u8 = 7;
 
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct SourceArguments {
     /// The latest inventory.toml of the source cluster, with its recovery epoch and its released garbage holds
     #[arg(long, value_name = "FILE")]

@@ -579,3 +579,21 @@ fn export_partitions_whose_imports_restore_every_version() {
     assert_eq!((list_object_lines(&exported).len(), exported.contains("photos")), (201, false));
     run_line(&source, "export - --partition wrong").expect_failure(2, "partition");
 }
+
+#[test]
+fn refuse_to_resume_a_running_export_or_that_of_another_cluster() {
+    let (source, other) = (DevCluster::start(3), get_shared_cluster());
+    let path = source.get_directory().join("export.jsonl");
+    run_line(&source, "bucket create photos").expect_success();
+    let exported = export_file(&source, &path, "--no-hold");
+    let partial = &exported[..exported.len() - 5];
+    fs::write(&path, partial).unwrap();
+    let resume = format!("export {} --resume", path.display());
+    run_line(&other, &resume).expect_failure(1, "is an export of cluster");
+    let file = fs::File::open(&path).unwrap();
+    file.lock().unwrap();
+    run_line(&source, &resume).expect_failure(1, "another export is still writing it");
+    assert_eq!(fs::read_to_string(&path).unwrap(), partial);
+    file.unlock().unwrap();
+    assert_eq!(export_file(&source, &path, "--resume"), exported);
+}

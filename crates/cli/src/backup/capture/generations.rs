@@ -1,7 +1,7 @@
-//! Starts and deletes generations. Any process may do either, and the first plan of a number wins.
+//! Starts generations. Any process may, and the first plan of a number wins.
 
 use anyhow::Result;
-use zonemeta_backup::{Backup, Generation, Plan, format_plan_name};
+use zonemeta_backup::{Backup, Generation, Plan};
 use zonemeta_client::Options;
 use zonemeta_protocol::{
     CreateGarbageHold, ErrorCode, GarbageHold, HoldKind, MAX_PARTITION_COUNT, Timestamp,
@@ -11,8 +11,9 @@ use super::BackupJob;
 use crate::backup::floors::fetch_export_floor;
 use crate::backup::hold::request_hold;
 use crate::backup::repeat_request;
+use crate::output::print_notice;
 
-const DEFAULT_HOLD_S: u64 = 86_400;
+pub(super) const DEFAULT_HOLD_S: u64 = 86_400;
 
 impl BackupJob {
     /// It is due a little early, so that the processes of a job with the same period all start the next scan.
@@ -22,35 +23,59 @@ impl BackupJob {
                 + self.arguments.scan_interval.unwrap_or(plan.hold_duration_s) * 1000 * 15 / 16
     }
 
-    /// Returns the backup, whose last generation is the one to write.
+    /// Returns the backup, whose last generation is the one to write. It has only the manifests of this process's shares.
     pub(super) async fn prepare_generation(&self, broken_number: Option<u64>) -> Result<Backup> {
-        let mut backup = self.location.read_backup().await?;
-        let now = self.list_holds().await?.current_time;
-        let latest = backup.generations.last();
-        let duration_s = self
-            .arguments
-            .hold
-            .or(latest.map(|latest| latest.plan.hold_duration_s))
-            .unwrap_or(DEFAULT_HOLD_S);
-        let is_first_call = !self.has_started.replace(true);
-        let previous_end = match latest {
-            Some(latest) if Some(latest.number) != broken_number => {
-                let has_other_hold = is_first_call && duration_s != latest.plan.hold_duration_s;
-                if !(latest.is_complete() && (has_other_hold || self.is_scan_due(&latest.plan, now))) {
-                    return Ok(backup);
-                }
+        self.location.keep_identity(&self.identity).await?;
+        if !self.has_started.get() {
+            self.location.check_conditional_puts(&self.identity).await?;
+        }
+        loop {
+            let own_backup = self.location.read_shares(|index| self.owns_share(index)).await?;
+            let (latest, now) = (own_backup.generations.last(), self.list_holds().await?.current_time);
+            let is_broken = latest.is_some_and(|latest| Some(latest.number) == broken_number);
+            let is_replaced =
+                |latest: &Generation| self.needs_other_hold(&latest.plan) || latest.damage.is_some();
+            let (mut previous_end, mut previous_hold_id) = (None, None);
+            if let Some(latest) = latest.filter(|_| !is_broken) {
+                let needs_all_shares = is_replaced(latest) || self.is_scan_due(&latest.plan, now);
+                let backup =
+                    if needs_all_shares { self.location.read_backup().await? } else { Backup::default() };
+                let Some(latest) = backup
+                    .generations
+                    .last()
+                    .filter(|last| last.number == latest.number && (is_replaced(last) || last.is_complete()))
+                else {
+                    self.has_started.set(true);
+                    return Ok(own_backup);
+                };
                 // Without the hold, the shards have no changes that continue it.
-                latest.find_resolved_time().filter(|_| now < backup.compute_restorable_until(&latest.plan))
+                previous_end = latest
+                    .find_resolved_time()
+                    .filter(|_| now < backup.compute_restorable_until(&latest.plan));
+                let interval = backup.list_intervals().pop().filter(|_| previous_end.is_some());
+                previous_hold_id = interval.map(|interval| interval.generations[0].plan.hold_id);
             }
-            _ => None,
-        };
-        let number = latest.map_or(1, |latest| latest.number + 1);
-        let plan = Plan { previous_end, ..self.build_plan(number, duration_s).await? };
-        let plan = self.location.create_document(&format_plan_name(number), plan).await?;
-        backup
-            .generations
-            .push(self.location.read_generation(number).await?.unwrap_or(Generation::new(number, plan)));
-        Ok(backup)
+            if let Some(damage) = latest.and_then(|latest| latest.damage.as_ref()) {
+                print_notice(format_args!("Starting a new scan, because {}", damage.message));
+            }
+            let mut durations =
+                own_backup.generations.iter().map(|generation| generation.plan.hold_duration_s);
+            let duration_s = self.arguments.hold.or(durations.rfind(|&duration_s| duration_s > 0));
+            let number = latest.map_or(1, |latest| latest.number + 1);
+            let plan = self.build_plan(number, duration_s.unwrap_or(DEFAULT_HOLD_S)).await?;
+            let plan = Plan { previous_end, previous_hold_id, ..plan };
+            // The next iteration checks what exists, because another process can have created this plan or a later one.
+            self.location.create_plan(number, plan, &self.identity).await?;
+            self.has_started.set(true);
+        }
+    }
+
+    /// Of concurrent jobs, the one with the longest `--hold` prevails.
+    fn needs_other_hold(&self, plan: &Plan) -> bool {
+        self.arguments.hold.is_some_and(|duration_s| {
+            duration_s > plan.hold_duration_s
+                || (duration_s < plan.hold_duration_s && !self.has_started.get())
+        })
     }
 
     /// Returns once every shard logs all changes, and holds its garbage.
@@ -67,6 +92,7 @@ impl BackupJob {
             restorable_until,
             started_at: self.list_holds().await?.current_time,
             previous_end: None,
+            previous_hold_id: None,
             version_floor: repeat_request(self.timeout, fetch_floor).await?,
             shares: Plan::divide_partitions(&partitions, self.arguments.processes.process_count),
         })
@@ -74,7 +100,7 @@ impl BackupJob {
 
     /// Processes that start together get one hold, because they choose the same name.
     async fn create_hold(&self, number: u64, duration_s: u64) -> Result<(GarbageHold, Timestamp)> {
-        let mut name = format!("backup-{}-{number}", self.backup_id);
+        let mut name = format!("backup-{}-{number}", self.identity.backup_id);
         loop {
             let request = CreateGarbageHold {
                 name: name.clone(),
@@ -90,21 +116,5 @@ impl BackupJob {
                 result => return Ok(result?),
             }
         }
-    }
-
-    /// Keeps the last complete generation, which `--assume-bytes-exist` can restore.
-    pub(super) async fn delete_expired_generations(
-        &self,
-        backup: &mut Backup,
-        holds: &[GarbageHold],
-    ) -> Result<()> {
-        while let [oldest, later @ ..] = &backup.generations[..]
-            && later.iter().any(Generation::is_complete)
-            && holds.iter().all(|hold| hold.hold_id != oldest.plan.hold_id)
-        {
-            self.location.delete_generation(oldest).await?;
-            backup.generations.remove(0);
-        }
-        Ok(())
     }
 }

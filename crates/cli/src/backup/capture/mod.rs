@@ -1,21 +1,24 @@
 //! `zonemeta backup`. Its only state is in the backup's files, so it resumes after any failure by reading them.
 
+mod cleanup;
 mod generations;
 mod shares;
+mod validation;
 mod writer;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use zonemeta_client::{Client, Options};
-use zonemeta_protocol::{Error, ErrorCode, Feature, GarbageHolds, Operation, Output};
+use zonemeta_protocol::{ErrorCode, Feature, GarbageHolds, Operation, Output};
 
 use self::writer::Ending;
 use super::floors::Source;
-use super::location::{IDENTITY_NAME, Identity, Location};
+use super::location::{Identity, Location};
 use super::processes::ProcessArguments;
 use super::{DEFAULT_TIMEOUT, get_error_code, repeat_request};
 use crate::holds::parse_hold_duration;
@@ -48,7 +51,9 @@ struct BackupJob {
     timeout: Duration,
     arguments: BackupArguments,
     location: Location,
-    backup_id: String,
+    identity: Identity,
+    /// The shares of other processes that this one writes too.
+    adopted_indexes: RefCell<BTreeSet<usize>>,
     /// Whether the process finishes once its scan is complete.
     is_stopping: Cell<bool>,
     /// Whether `--hold` has been compared with the existing backup.
@@ -61,10 +66,9 @@ pub async fn run_backup(session: &Session, arguments: BackupArguments) -> Result
     let session = Session { client: session.client.with_timeout(timeout), ..session.clone() };
     let placement = repeat_request(timeout, async || session.client.get_placement(None).await).await?;
     Feature::ChangeFeed.check_enabled(placement.cluster_version, "`zonemeta backup`")?;
-    let location = Location::open(&arguments.location, true)?;
-    let backup_id =
-        claim_location(&location, repeat_request(timeout, async || Source::fetch(&session).await).await?)
-            .await?;
+    let location = Location::open(&arguments.location, true, timeout)?;
+    let source = repeat_request(timeout, async || Source::fetch(&session).await).await?;
+    let identity = location.claim_identity(source).await?;
     let (client, is_stopping) = (session.client.clone(), Cell::new(!arguments.follow));
     let job = BackupJob {
         session,
@@ -72,57 +76,48 @@ pub async fn run_backup(session: &Session, arguments: BackupArguments) -> Result
         timeout,
         arguments,
         location,
-        backup_id,
+        identity,
+        adopted_indexes: RefCell::default(),
         is_stopping,
         has_started: false.into(),
     };
-    tokio::select! {
-        result = job.write_generations() => result?,
-        result = job.handle_signals(), if job.arguments.follow => result?,
+    if job.arguments.follow {
+        let number = tokio::select! {
+            result = job.write_generations() => result?,
+            result = job.handle_signals() => return result,
+            result = job.delete_expired_generations_periodically() => match result {},
+        };
+        return job.print_summary(number).await;
     }
-    job.print_summary().await
-}
-
-/// Returns the ID of the backup, after creating one in an empty location.
-async fn claim_location(location: &Location, source: Source) -> Result<String> {
-    let names = location.list_names().await?;
-    let (identity, cluster_id) =
-        (location.read_document::<Identity>(IDENTITY_NAME).await?, source.cluster_id);
-    let identity = match (identity, names.iter().find(|name| *name != "lost+found")) {
-        (Some(identity), _) => identity,
-        (None, Some(name)) => {
-            let message = format!(
-                "LOCATION has {name:?} and no {IDENTITY_NAME}; expected a backup, or an empty location"
-            );
-            return Err(Error::invalid_argument(message).into());
-        }
-        (None, None) => {
-            let backup_id = format!("{:016x}", rand::random::<u64>());
-            location.create_document(IDENTITY_NAME, Identity { backup_id, source }).await?
-        }
-    };
-    if identity.source.cluster_id != cluster_id {
-        let message = format!(
-            "LOCATION has a backup of cluster {}; expected one of {cluster_id}",
-            identity.source.cluster_id
-        );
-        return Err(Error::invalid_argument(message).into());
-    }
-    Ok(identity.backup_id)
+    // A full destination needs the space before the first write.
+    job.delete_expired_generations().await;
+    job.print_summary(job.write_generations().await?).await?;
+    job.delete_expired_generations().await;
+    Ok(())
 }
 
 impl BackupJob {
-    async fn write_generations(&self) -> Result<()> {
+    fn owns_share(&self, index: usize) -> bool {
+        self.arguments.processes.owns_index(index) || self.adopted_indexes.borrow().contains(&index)
+    }
+
+    /// Only this process reads all shares periodically, so requests grow linearly with the number of processes.
+    fn is_coordinator(&self) -> bool {
+        self.arguments.processes.process_index == 0
+    }
+
+    /// Returns the number of the generation that it has finished.
+    async fn write_generations(&self) -> Result<u64> {
         // The latest generation that cannot be continued.
         let mut broken_number = None;
         loop {
             let result = async {
                 let backup = self.prepare_generation(broken_number).await?;
-                let number = backup.generations.last().map(|generation| generation.number);
+                let number = backup.generations.last().expect("a generation is prepared").number;
                 anyhow::Ok((number, self.write_generation(backup).await?))
             };
             let error = match result.await {
-                Ok((_, Ending::Finished)) => return Ok(()),
+                Ok((number, Ending::Finished)) => return Ok(number),
                 Ok((_, Ending::Superseded)) => continue,
                 Ok((_, Ending::Broken(error))) if broken_number.is_some() && self.is_stopping.get() => {
                     return Err(error);
@@ -131,7 +126,7 @@ impl BackupJob {
                     print_notice(format_args!(
                         "Starting a new scan, after a gap in the restorable times: {error:#}"
                     ));
-                    broken_number = number;
+                    broken_number = Some(number);
                     continue;
                 }
                 Err(error) => error,
@@ -170,8 +165,8 @@ impl BackupJob {
         repeat_request(self.timeout, async || self.client.list_garbage_holds().await).await
     }
 
-    async fn print_summary(&self) -> Result<()> {
-        let backup = self.location.read_backup().await?;
+    async fn print_summary(&self, number: u64) -> Result<()> {
+        let backup = self.validate_generation(number).await?;
         let generation = backup.generations.last();
         let is_complete = generation.is_some_and(|generation| generation.is_complete());
         let scans = generation

@@ -1,18 +1,19 @@
 //! Writes the data files of one share, and adds each to the share's manifest in memory once it is durable.
 
 use std::cell::{Cell, RefCell};
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{
-    BucketRecord, CATALOG_BLOCK, ChangeBlocks, FeedProgress, Manifest, Plan, append_blocks, compress_block,
-    encode_change_file,
+    BucketRecord, CATALOG_BLOCK, ChangeBlocks, FeedProgress, Generation, Manifest, Plan, append_blocks,
+    compress_block, encode_change_file,
 };
 use zonemeta_client::Options;
 use zonemeta_protocol::{ERA_SHIFT, Error, ErrorCode, GarbageHolds, Partition, Timestamp, codec};
 
 use super::BackupJob;
-use crate::backup::repeat_request;
+use crate::backup::{RETRY_DELAY, repeat_request};
 use crate::catalog::list_changed_entries;
 
 /// Before compression. A crash loses at most this much of each running scan.
@@ -20,16 +21,49 @@ const SCAN_FILE_BYTES: usize = 8 << 20;
 /// Before compression. Each partition can add one page beyond it.
 const CHANGE_FILE_BYTES: usize = 32 << 20;
 const CONCURRENT_FEED_COUNT: usize = 16;
+/// How often the manifest is copied to its fixed name, and its predecessors are deleted.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+/// How many predecessors an earlier process can have left.
+const MAX_PREDECESSOR_COUNT: u64 = 500;
 
 pub(super) struct ShareWriter<'a> {
-    pub job: &'a BackupJob,
-    pub generation: u64,
-    pub plan: &'a Plan,
+    job: &'a BackupJob,
+    generation: u64,
+    plan: &'a Plan,
     pub index: usize,
     pub manifest: RefCell<Manifest>,
+    /// The stored predecessor of `manifest`.
+    base: RefCell<Manifest>,
+    last_checkpoint: Cell<Option<Checkpoint>>,
 }
 
-impl ShareWriter<'_> {
+#[derive(Clone, Copy)]
+struct Checkpoint {
+    time: Instant,
+    sequence: u64,
+    is_scanned: bool,
+}
+
+impl<'a> ShareWriter<'a> {
+    /// Returns the writers of the shares whose index `is_selected`.
+    pub fn select_shares(
+        job: &'a BackupJob,
+        generation: &'a Generation,
+        is_selected: impl Fn(usize) -> bool,
+    ) -> Vec<ShareWriter<'a>> {
+        let manifests = generation.manifests.iter().enumerate().filter(|(index, _)| is_selected(*index));
+        let build_writer = |(index, manifest): (usize, &Manifest)| ShareWriter {
+            job,
+            generation: generation.number,
+            plan: &generation.plan,
+            index,
+            manifest: manifest.clone().into(),
+            base: manifest.clone().into(),
+            last_checkpoint: Cell::default(),
+        };
+        manifests.map(build_writer).collect()
+    }
+
     /// Passes the number of versions in each page to `report_versions`.
     pub async fn scan_partition(&self, partition_index: usize, report_versions: &impl Fn(u64)) -> Result<()> {
         let range = Partition::decode(&self.plan.shares[self.index][partition_index])?.range;
@@ -49,7 +83,10 @@ impl ShareWriter<'_> {
                     .write_data_file(self.generation, "scan", move || compress_block(&entries));
                 scan.files.push(file.await?);
             }
-            self.manifest.borrow_mut().scans[partition_index] = scan.clone();
+            // Another writer of this share can be ahead.
+            let merged = &mut self.manifest.borrow_mut().scans[partition_index];
+            merged.merge_progress(scan);
+            scan = merged.clone();
         }
         Ok(())
     }
@@ -158,8 +195,54 @@ impl ShareWriter<'_> {
         Ok(())
     }
 
-    pub async fn write_manifest(&self) -> Result<()> {
-        let manifest = self.manifest.borrow().clone();
-        self.job.location.write_manifest(&manifest).await
+    /// Stores the manifest under the next sequence number, after merging whatever another writer has stored. With
+    /// `is_final`, it also verifies that no higher number exists: a paused process can create one that was deleted.
+    pub async fn write_manifest(&self, is_final: bool) -> Result<()> {
+        let (location, deadline) = (&self.job.location, Instant::now() + self.job.timeout);
+        loop {
+            let mut manifest = self.manifest.borrow().clone();
+            manifest.sequence += 1;
+            if location.create_manifest(&manifest).await? {
+                self.manifest.borrow_mut().sequence = manifest.sequence;
+                self.base.replace(manifest.clone());
+                if self.write_due_checkpoint(&manifest, is_final).await? {
+                    return Ok(());
+                }
+            }
+            match location.read_latest_manifest(&manifest, manifest.sequence).await? {
+                Some(stored) => {
+                    self.manifest.borrow_mut().merge_stored(stored.clone(), &self.base.borrow());
+                    self.base.replace(stored);
+                }
+                // S3 also refuses a put while another one of the same name is running.
+                None => {
+                    ensure!(Instant::now() < deadline, "another process is still writing {}", manifest.name);
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    /// Returns false if it finds a successor of `manifest`.
+    async fn write_due_checkpoint(&self, manifest: &Manifest, is_final: bool) -> Result<bool> {
+        let (last, is_scanned) = (self.last_checkpoint.get(), manifest.find_scan_time().is_some());
+        if !is_final
+            && last.is_some_and(|last| {
+                last.time.elapsed() < CHECKPOINT_INTERVAL && last.is_scanned == is_scanned
+            })
+        {
+            return Ok(true);
+        }
+        let min_sequence =
+            last.map_or(manifest.sequence.saturating_sub(MAX_PREDECESSOR_COUNT), |last| last.sequence);
+        let is_latest = self.job.location.write_checkpoint(manifest, min_sequence).await?;
+        if is_latest {
+            self.last_checkpoint.set(Some(Checkpoint {
+                time: Instant::now(),
+                sequence: manifest.sequence,
+                is_scanned,
+            }));
+        }
+        Ok(is_latest)
     }
 }

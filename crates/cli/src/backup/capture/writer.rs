@@ -3,11 +3,11 @@
 use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Notify;
-use zonemeta_backup::{Backup, Generation, Plan, format_plan_name};
+use zonemeta_backup::{Backup, Generation, Plan};
 use zonemeta_protocol::{ErrorCode, HoldState, Timestamp};
 
 use super::BackupJob;
@@ -18,10 +18,12 @@ use crate::backup::{RETRY_DELAY, get_error_code, read_wall_clock};
 
 /// A change is restorable after about this long.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+/// The rate at which the coordinator reads manifests while it waits for the other scans to complete.
+const POLLED_SHARES_PER_SECOND: u64 = 32;
 
 pub(super) enum Ending {
     Finished,
-    /// The next generation exists or is due.
+    /// The next generation exists or is due, or this process has adopted further shares.
     Superseded,
     /// The hold has ended, the changes have a gap, or a file is damaged.
     Broken(anyhow::Error),
@@ -34,35 +36,30 @@ struct GenerationWriter<'a> {
     /// Those of this process.
     shares: Vec<ShareWriter<'a>>,
     scan_end: Notify,
+    /// Whether the process is stopping, and has read its files back.
+    is_verified: Cell<bool>,
 }
 
 impl BackupJob {
     pub(super) async fn write_generation(&self, mut backup: Backup) -> Result<Ending> {
-        let Generation { number, plan, manifests } =
-            backup.generations.last().expect("a generation is prepared").clone();
-        let shares = manifests
-            .into_iter()
-            .enumerate()
-            .filter(|(index, _)| self.arguments.processes.owns_index(*index));
-        let shares = shares.map(|(index, manifest)| ShareWriter {
-            job: self,
-            generation: number,
-            plan: &plan,
-            index,
-            manifest: manifest.into(),
-        });
+        let generation = backup.generations.last().expect("a generation is prepared").clone();
         let writer = GenerationWriter {
             job: self,
-            number,
-            plan: &plan,
-            shares: shares.collect(),
+            number: generation.number,
+            plan: &generation.plan,
+            shares: ShareWriter::select_shares(self, &generation, |index| self.owns_share(index)),
             scan_end: Notify::new(),
+            is_verified: Cell::new(false),
         };
         let result = async {
+            // Data files without a manifest then prove that one was lost.
+            let new_shares = writer.shares.iter().filter(|share| !share.manifest.borrow().is_started());
+            try_join_all(new_shares.map(|share| share.write_manifest(false))).await?;
             // A gap that is known already must not cost a scan.
             writer.append_changes(&writer.shares).await?;
             let scan = async {
                 writer.scan_partitions().await?;
+                writer.verify_files_before_exit().await?;
                 std::future::pending().await
             };
             tokio::select! {
@@ -71,17 +68,27 @@ impl BackupJob {
             }
         };
         match result.await {
-            Err(error)
-                if matches!(
-                    get_error_code(&error),
-                    Some(ErrorCode::CursorExpired | ErrorCode::PreconditionFailed)
-                ) =>
-            {
-                Ok(Ending::Broken(error))
+            Err(error) if is_gap(&error) => Ok(Ending::Broken(error)),
+            Err(error) => {
+                // The next attempt would otherwise write the finished files again, also to a full destination.
+                let _ = tokio::time::timeout(FLUSH_INTERVAL, write_manifests(&writer.shares, false)).await;
+                Err(error)
             }
             result => result,
         }
     }
+}
+
+fn is_gap(error: &anyhow::Error) -> bool {
+    matches!(get_error_code(error), Some(ErrorCode::CursorExpired | ErrorCode::PreconditionFailed))
+}
+
+async fn write_manifests(shares: &[ShareWriter<'_>], is_final: bool) -> Result<()> {
+    try_join_all(shares.iter().map(|share| share.write_manifest(is_final))).await.map(drop)
+}
+
+fn has_reached(shares: &[ShareWriter<'_>], time: Timestamp) -> bool {
+    shares.iter().all(|share| share.manifest.borrow().find_resolved_time() >= Some(time))
 }
 
 impl GenerationWriter<'_> {
@@ -102,6 +109,19 @@ impl GenerationWriter<'_> {
         Ok(())
     }
 
+    /// It runs beside the flushes, which renew the hold meanwhile.
+    async fn verify_files_before_exit(&self) -> Result<()> {
+        while !self.job.is_stopping.get() {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        let mut files = Vec::new();
+        self.shares.iter().for_each(|share| files.extend(share.manifest.borrow().iter_files().cloned()));
+        self.job.verify_files(self.number, files).await?;
+        self.is_verified.set(true);
+        self.scan_end.notify_one();
+        Ok(())
+    }
+
     /// Returns whether every share has caught up.
     async fn append_changes(&self, shares: &[ShareWriter<'_>]) -> Result<bool> {
         let now = self.job.list_holds().await?.current_time;
@@ -110,26 +130,40 @@ impl GenerationWriter<'_> {
 
     async fn flush_periodically(&self, backup: &mut Backup) -> Result<Ending> {
         let renewal_interval = compute_renewal_interval(self.plan.hold_duration_s);
-        let (mut renewed_at, mut is_caught_up) = (None::<Instant>, true);
+        let poll_interval = Duration::from_secs(self.plan.shares.len() as u64 / POLLED_SHARES_PER_SECOND);
+        let (mut checked_at, mut renewed_end, mut is_caught_up) = (None::<Instant>, None, true);
         loop {
+            let is_verified = self.is_verified.get();
             let is_scanned =
                 self.shares.iter().all(|share| share.manifest.borrow().find_scan_time().is_some());
-            try_join_all(self.shares.iter().map(ShareWriter::write_manifest)).await?;
-            if self.job.location.read_document::<Plan>(&format_plan_name(self.number + 1)).await?.is_some() {
+            write_manifests(&self.shares, is_verified).await?;
+            if self.job.location.has_plan(self.number + 1).await? {
                 return Ok(Ending::Superseded);
-            } else if is_scanned && self.job.is_stopping.get() {
-                return self.finish_generation(backup).await.map(|()| Ending::Finished);
+            } else if is_verified {
+                return self.finish_generation(backup).await;
             }
+            let is_following = is_scanned && !self.job.is_stopping.get();
+            let is_due = is_following && self.job.is_scan_due(self.plan, read_wall_clock());
+            let interval = if is_due { poll_interval.min(renewal_interval) } else { renewal_interval };
             // A renewal follows a write, so that the hold of a backup that cannot write is reported as stalled.
-            if renewed_at.is_none_or(|time| time.elapsed() >= renewal_interval)
-                || (is_scanned && self.job.is_scan_due(self.plan, read_wall_clock()))
-            {
-                renewed_at = Some(Instant::now());
-                let is_complete = is_scanned && self.refresh_generation(backup).await?.is_complete();
-                let now = self.renew_holds(backup, &self.shares, false).await?;
-                if is_complete && self.job.is_scan_due(self.plan, now) {
-                    try_join_all(self.shares.iter().map(ShareWriter::write_manifest)).await?;
-                    return Ok(Ending::Superseded);
+            if checked_at.is_none_or(|time| time.elapsed() >= interval) {
+                let (mut needs_renewal, mut is_complete) = (checked_at.is_none() || !is_following, false);
+                checked_at = Some(Instant::now());
+                if is_following && self.job.is_coordinator() {
+                    self.job.location.keep_identity(&self.job.identity).await?;
+                    let generation = self.refresh_generation(backup).await?;
+                    // The hold must also stall while any other process is down.
+                    let end = generation.find_resolved_time();
+                    needs_renewal |= end > renewed_end;
+                    (renewed_end, is_complete) = (end, generation.is_complete());
+                }
+                if needs_renewal {
+                    let now = self.renew_holds(backup, &self.shares, false).await?;
+                    let is_superseded = is_complete && self.job.is_scan_due(self.plan, now);
+                    write_manifests(&self.shares, is_superseded).await?;
+                    if is_superseded {
+                        return Ok(Ending::Superseded);
+                    }
                 }
             }
             if is_caught_up {
@@ -143,8 +177,7 @@ impl GenerationWriter<'_> {
     /// Reads what the other processes have written.
     async fn refresh_generation<'b>(&self, backup: &'b mut Backup) -> Result<&'b Generation> {
         let generation = backup.generations.last_mut().expect("the last generation is never deleted");
-        *generation =
-            self.job.location.read_generation(self.number).await?.context("the backup's plan was deleted")?;
+        *generation = self.job.read_intact_generation(self.number).await?;
         Ok(generation)
     }
 
@@ -152,14 +185,18 @@ impl GenerationWriter<'_> {
     /// the expiries in the manifests of `shares`, and returns the cluster's time.
     async fn renew_holds(
         &self,
-        backup: &mut Backup,
+        backup: &Backup,
         shares: &[ShareWriter<'_>],
         is_final: bool,
     ) -> Result<Timestamp> {
         let BackupJob { client, timeout, .. } = self.job;
         let listing = self.job.list_holds().await?;
+        let is_complete = backup.generations.last().is_some_and(Generation::is_complete);
+        // A plan of release 0.4.0 has no `previous_hold_id`.
         let interval = backup.list_intervals().pop().filter(|_| self.plan.previous_end.is_some());
-        let needed_id = interval.map(|interval| interval.generations[0].plan.hold_id);
+        let needed_id =
+            self.plan.previous_hold_id.or(interval.map(|interval| interval.generations[0].plan.hold_id));
+        let needed_id = needed_id.filter(|_| !is_complete);
         for plan in backup.generations.iter().map(|generation| &generation.plan) {
             let is_own = plan.hold_id == self.plan.hold_id;
             let is_running = (listing.holds.iter()).any(|hold| {
@@ -183,35 +220,71 @@ impl GenerationWriter<'_> {
                 Err(_) => {}
             }
         }
-        self.job.delete_expired_generations(backup, &listing.holds).await?;
         Ok(listing.current_time)
     }
 
     /// The process that finds every scan complete also brings the other shares' changes past the end of the last scan, so
-    /// no process waits for another. Each manifest that it writes is past that end, because another may be doing the same.
-    async fn finish_generation(&self, backup: &mut Backup) -> Result<()> {
-        let generation = self.refresh_generation(backup).await?;
-        let Some(scan_time) = generation.find_scan_time() else { return Ok(()) };
-        let is_selected = |index: &usize| {
-            self.job.arguments.processes.owns_index(*index)
-                || generation.manifests[*index].find_resolved_time() < Some(scan_time)
+    /// no process waits for another.
+    async fn finish_generation(&self, backup: &mut Backup) -> Result<Ending> {
+        let generation = self.refresh_generation(backup).await?.clone();
+        let Some(scan_time) = generation.find_scan_time() else {
+            return self.finish_incomplete_generation(backup, &generation).await;
         };
-        let shares = Vec::from_iter((0..self.plan.shares.len()).filter(is_selected).map(|index| {
-            let manifest = generation.manifests[index].clone().into();
-            ShareWriter { job: self.job, generation: self.number, plan: self.plan, index, manifest }
-        }));
+        let shares = ShareWriter::select_shares(self.job, &generation, |index| {
+            self.job.owns_share(index) || generation.manifests[index].find_resolved_time() < Some(scan_time)
+        });
         let end_time = scan_time.max(self.job.list_holds().await?.current_time);
-        loop {
-            let is_caught_up = self.append_changes(&shares).await?;
-            if shares.iter().all(|share| share.manifest.borrow().find_resolved_time() >= Some(end_time)) {
-                break;
-            } else if is_caught_up {
-                tokio::time::sleep(RETRY_DELAY).await;
-            } else {
-                self.renew_holds(backup, &shares, false).await?;
+        self.store_changes(backup, &shares, end_time, true).await.map(|()| Ending::Finished)
+    }
+
+    /// Of processes that run in turn, the earlier ones can have finished before this generation started.
+    async fn finish_incomplete_generation(&self, backup: &Backup, generation: &Generation) -> Result<Ending> {
+        let manifests = generation.manifests.iter().enumerate();
+        let unstarted_indexes =
+            Vec::from_iter(manifests.filter(|(_, manifest)| !manifest.is_started()).map(|(index, _)| index));
+        let [.., previous, _] = &backup.generations[..] else { return Ok(Ending::Finished) };
+        let processes = self.job.arguments.processes;
+        if unstarted_indexes.is_empty() || self.job.arguments.follow {
+            return Ok(Ending::Finished);
+        }
+        if self.plan.previous_hold_id.is_some() && previous.damage.is_none() {
+            // They have appended to the previous generation, so that reaches this round once every process has.
+            let shares = ShareWriter::select_shares(self.job, previous, |index| self.job.owns_share(index));
+            let now = self.job.list_holds().await?.current_time;
+            match self.store_changes(backup, &shares, now, false).await {
+                Err(error) if is_gap(&error) => {}
+                result => return result.map(|()| Ending::Finished),
             }
         }
-        self.renew_holds(backup, &shares, true).await?;
-        try_join_all(shares.iter().map(ShareWriter::write_manifest)).await.map(drop)
+        if processes.process_index + 1 == processes.process_count {
+            // After a gap only a complete scan restores anything, and no process follows this one.
+            self.job.adopted_indexes.borrow_mut().extend(unstarted_indexes);
+            return Ok(Ending::Superseded);
+        }
+        Ok(Ending::Finished)
+    }
+
+    /// Returns once the stored manifests of `shares` have the changes up to `end_time`.
+    async fn store_changes(
+        &self,
+        backup: &Backup,
+        shares: &[ShareWriter<'_>],
+        end_time: Timestamp,
+        is_final: bool,
+    ) -> Result<()> {
+        loop {
+            let is_caught_up = self.append_changes(shares).await?;
+            let is_last = has_reached(shares, end_time);
+            if is_caught_up && !is_last {
+                tokio::time::sleep(RETRY_DELAY).await;
+                continue;
+            }
+            self.renew_holds(backup, shares, is_final && is_last).await?;
+            write_manifests(shares, is_last).await?;
+            // A merge replaces the changes with those of another writer, which can end earlier.
+            if is_last && has_reached(shares, end_time) {
+                return Ok(());
+            }
+        }
     }
 }

@@ -112,8 +112,8 @@ pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Resu
     validate_arguments(&arguments)?;
     let timeout = session.timeout.unwrap_or(DEFAULT_TIMEOUT);
     let session = &Session { client: session.client.with_timeout(timeout), ..session.clone() };
-    let (client, location) = (&session.client, &Location::open(&arguments.location, false)?);
-    let identity: Identity = location.read_document(IDENTITY_NAME).await?.ok_or_else(|| {
+    let (client, location) = (&session.client, &Location::open(&arguments.location, false, timeout)?);
+    let identity: Identity = location.read_identity().await?.ok_or_else(|| {
         Error::invalid_argument(format!(
             "LOCATION {:?} has no {IDENTITY_NAME}; expected a backup",
             arguments.location

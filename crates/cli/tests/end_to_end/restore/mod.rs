@@ -1,10 +1,13 @@
 //! `zonemeta backup` and `zonemeta restore`.
 
+mod fake_s3;
 mod faults;
 mod in_place;
 mod recoveries;
 mod refusals;
+mod reports;
 mod s3;
+mod s3_faults;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -70,6 +73,13 @@ fn wait_for_backup(cluster: &DevCluster, location: &Path, time: jiff::Timestamp)
         let summary: Value = serde_json::from_str(&output.stdout).map_err(|_| format!("{output:?}"))?;
         if parse_time(&summary["end_time"]) >= time { Ok(summary) } else { Err(summary.to_string()) }
     })
+}
+
+fn wait_for_hold_count(cluster: &DevCluster, hold_count: usize) {
+    wait_until(|| {
+        let holds = run_line(cluster, "admin holds list").expect_json()["holds"].take();
+        (get_array(&holds).len() == hold_count).then_some(()).ok_or(holds.to_string())
+    });
 }
 
 fn parse_time(value: &Value) -> jiff::Timestamp {
@@ -154,7 +164,10 @@ fn restore_versions_and_settings_into_an_empty_cluster_with_two_processes_that_r
 
     assert!(put_volume(&target_client, "photos", "between", 2) > later_version);
     assert_eq!(list_garbage_volumes(&target_client, "photos"), [0; 0]);
+    run_line(&target, "admin holds create restore-drill --duration 1h --bucket unused").expect_success();
     run_line(&target, "admin holds retire-source").expect_success();
+    let holds = run_line(&target, "admin holds list").expect_json()["holds"].take();
+    assert_eq!([&holds[0]["state"], &holds[1]["state"]], ["released", "active"]);
     wait_until(|| {
         (list_garbage_volumes(&target_client, "photos") == [1]).then_some(()).ok_or("no garbage".to_owned())
     });

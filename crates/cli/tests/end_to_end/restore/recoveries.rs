@@ -135,3 +135,26 @@ fn report_and_delete_the_keys_whose_delete_a_recovery_has_lost() {
     run_lines(&cluster, &[&format!("admin holds release {hold_id} --accept-data-loss")]);
     run_line(&cluster, &restore).expect_failure(4, "was released");
 }
+
+#[test]
+fn keep_the_generation_whose_hold_a_recovery_has_lost() {
+    let (mut cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, location) = (cluster.connect_http(1), directory.path().display());
+    run_lines(&cluster, &["bucket create photos"]);
+    cluster.wait_until_replicated();
+    run_lines(&cluster, &["admin verify"]);
+    kill_first_node(&mut cluster);
+    put_volume(&client, "photos", "key", 1);
+    let backup = format!("backup {location}");
+    let as_of = get_string(&run_line(&cluster, &backup).expect_json()["end_time"]);
+    wipe_two_zones(&mut cluster);
+    cluster.restart_node(0);
+    recover_every_shard(&cluster);
+    cluster.wait_until_replicated();
+
+    run_lines(
+        &cluster,
+        &[&backup, &backup, &format!("restore {location} --as-of {as_of} --assume-bytes-exist")],
+    );
+    assert_eq!(get_volume(&cluster.connect_http(0), "photos", "key"), Some(1));
+}

@@ -23,14 +23,18 @@ fn refuse_a_damaged_incomplete_or_expired_backup_before_any_write() {
     );
     run_line(&source, &backup).expect_success();
     put_volume(&client, "photos", "key-0", 100);
-    run_line(&source, &backup).expect_success();
+    let end_time = run_line(&source, &backup).expect_json()["end_time"].take();
     client.delete_object("photos", "key-1", json!({})).expect_version();
     let source_contents = read_contents(&source);
 
+    // The deletion of a superseded manifest may time out.
+    let mut manifests = list_files(&location.join("00000001/progress"));
+    manifests.sort();
+    manifests.iter().rev().skip(1).for_each(|path| fs::remove_file(path).unwrap());
     let files = list_files(&location);
     assert_eq!(
         files.len(),
-        3 + 4 + 2,
+        4 + 4 + 2,
         "expected the documents, a scan file for each stripe and two change files: {files:?}"
     );
     for path in files {
@@ -39,6 +43,12 @@ fn refuse_a_damaged_incomplete_or_expired_backup_before_any_write() {
         flipped[bytes.len() / 2] ^= 1;
         for damaged in [Some(&flipped[..]), Some(&bytes[..bytes.len() - 1]), Some(&[]), None] {
             damaged.map_or_else(|| fs::remove_file(&path), |damaged| fs::write(&path, damaged)).unwrap();
+            // Another file has the same content.
+            if ["backup.json", "manifest-0.json"].contains(&name) {
+                let summary = run_line(&target, &format!("{restore} --dry-run")).expect_json();
+                assert_eq!((&summary["end_time"], &summary["restored_count"]), (&end_time, &json!(40)));
+                continue;
+            }
             for (cluster, options) in [(&source, ""), (&target, " --process-count 64 --process-index 63")] {
                 let output = run_line(cluster, &format!("{restore}{options}"));
                 assert!(

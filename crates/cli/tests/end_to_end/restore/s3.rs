@@ -53,17 +53,21 @@ impl S3Server {
     }
 
     fn build_command(&self, cluster: &DevCluster, line: &str) -> Command {
-        let mut command = cluster.build_client_command(PROGRAM);
-        for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("AWS_")) {
-            command.env_remove(name);
-        }
-        command.env("AWS_ENDPOINT_URL", &self.endpoint).env("NO_PROXY", "127.0.0.1");
-        command
-            .env("AWS_ACCESS_KEY_ID", ACCESS_KEY)
-            .env("AWS_SECRET_ACCESS_KEY", SECRET_KEY)
-            .args(line.split(' '));
-        command
+        build_s3_command(&self.endpoint, cluster, line)
     }
+}
+
+pub(super) fn build_s3_command(endpoint: &str, cluster: &DevCluster, line: &str) -> Command {
+    let mut command = cluster.build_client_command(PROGRAM);
+    for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("AWS_")) {
+        command.env_remove(name);
+    }
+    command.env("AWS_ENDPOINT_URL", endpoint).env("NO_PROXY", "127.0.0.1");
+    command
+        .env("AWS_ACCESS_KEY_ID", ACCESS_KEY)
+        .env("AWS_SECRET_ACCESS_KEY", SECRET_KEY)
+        .args(line.split(' '));
+    command
 }
 
 #[test]
