@@ -16,6 +16,20 @@ impl Plan {
 }
 
 impl Backup {
+    fn is_expired(&self, plan: &Plan, holds: &[GarbageHold], now: Timestamp) -> bool {
+        !plan.is_held(holds) && self.compute_restorable_until(plan) < now
+    }
+
+    /// Returns the generations whose scan can never complete. Only their changes can still continue an earlier scan.
+    pub fn list_abandoned_scans(&self, holds: &[GarbageHold], now: Timestamp) -> Vec<&Generation> {
+        let is_abandoned = |generation: &&Generation| {
+            generation.damage.is_none()
+                && generation.find_scan_time().is_none()
+                && self.is_expired(&generation.plan, holds, now)
+        };
+        self.generations.iter().rev().skip(1).filter(is_abandoned).collect()
+    }
+
     /// Oldest first. The last complete generation is never among them, because `--assume-bytes-exist` can restore it.
     pub fn list_expired_generations(&self, holds: &[GarbageHold], now: Timestamp) -> Vec<&Generation> {
         let is_usable = |generation: &Generation| generation.is_complete() && generation.damage.is_none();
@@ -24,9 +38,8 @@ impl Backup {
         let is_expired = |generation: &&Generation| {
             // One whose plan is damaged expires with the next.
             let mut others = self.generations.iter();
-            others.find(|other| other.number >= generation.number && has_plan(other)).is_some_and(|other| {
-                !other.plan.is_held(holds) && self.compute_restorable_until(&other.plan) < now
-            })
+            let next = others.find(|other| other.number >= generation.number && has_plan(other));
+            next.is_some_and(|next| self.is_expired(&next.plan, holds, now))
         };
         // A retained generation needs the later changes up to the next gap.
         let chains = candidates.chunk_by(|generation, next| {

@@ -93,6 +93,14 @@ fn expire_a_generation_only_after_its_time_its_hold_and_any_later_recovery_hold(
     assert_eq!(list_numbers(Some((1, HoldState::Finished)), 200), [3, 4]);
     assert_eq!(list_numbers(Some((1 << ERA_SHIFT, HoldState::Recovery)), 200), [3, 4]);
     assert_eq!(list_numbers(Some((1 << ERA_SHIFT, HoldState::Released)), 200), [1, 2, 3, 4]);
+
+    [1, 3, 4]
+        .into_iter()
+        .for_each(|index| backup.generations[index].manifests[0].scans[0].is_complete = false);
+    for (now, expected) in [(103, &[2][..]), (200, &[4, 2])] {
+        let abandoned = backup.list_abandoned_scans(&[], Timestamp(now));
+        assert_eq!(Vec::from_iter(abandoned.iter().map(|generation| generation.number)), expected);
+    }
 }
 
 #[test]

@@ -51,6 +51,9 @@ impl BackupJob {
         for generation in backup.list_expired_generations(&listing.holds, now) {
             self.location.delete_generation(generation).await?;
         }
+        for generation in backup.list_abandoned_scans(&listing.holds, now) {
+            self.location.delete_scan(generation.number).await?;
+        }
         Ok(())
     }
 }

@@ -131,14 +131,29 @@ impl BackupJob {
                 }
                 Err(error) => error,
             };
-            let is_permanent = get_error_code(&error)
-                .is_some_and(|code| !matches!(code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown));
-            if is_permanent || self.is_stopping.get() {
-                return Err(error);
-            }
-            print_notice(format_args!("Retrying: {error:#}"));
-            tokio::time::sleep(RESTART_DELAY).await;
+            self.wait_before_retry(error).await?;
         }
+    }
+
+    /// Returns `error` if it is permanent, or the process is stopping.
+    async fn wait_before_retry(&self, error: anyhow::Error) -> Result<()> {
+        let is_permanent = get_error_code(&error)
+            .is_some_and(|code| !matches!(code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown));
+        if is_permanent || self.is_stopping.get() {
+            return Err(error);
+        }
+        print_notice(format_args!("Retrying: {error:#}"));
+        tokio::time::sleep(RESTART_DELAY).await;
+        Ok(())
+    }
+
+    /// Repeats only `write`. A restart of the generation would abandon the files that no manifest names yet, which then fill
+    /// a full destination again.
+    async fn repeat_while_following(&self, write: impl AsyncFn() -> Result<()>) -> Result<()> {
+        while let Err(error) = write().await {
+            self.wait_before_retry(error).await?;
+        }
+        Ok(())
     }
 
     /// The first signal lets the process finish as without `--follow`, and the second ends it.

@@ -4,10 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{
-    BucketRecord, CATALOG_BLOCK, ChangeBlocks, FeedProgress, Generation, Manifest, Plan, append_blocks,
-    compress_block, encode_change_file,
+    BucketRecord, CATALOG_BLOCK, ChangeBlocks, FeedProgress, FileRecord, Generation, Manifest, Plan,
+    append_blocks, compress_block, encode_change_file, format_generation_directory,
 };
 use zonemeta_client::Options;
 use zonemeta_protocol::{ERA_SHIFT, Error, ErrorCode, GarbageHolds, Partition, Timestamp, codec};
@@ -77,10 +78,7 @@ impl<'a> ShareWriter<'a> {
                 report_versions(scan.version_count - previous_count);
             }
             if !entries.is_empty() {
-                let file = self
-                    .job
-                    .location
-                    .write_data_file(self.generation, "scan", move || compress_block(&entries));
+                let file = self.write_data_file("scan", move || compress_block(&entries));
                 scan.files.push(file.await?);
             }
             // Another writer of this share can be ahead.
@@ -109,12 +107,7 @@ impl<'a> ShareWriter<'a> {
         let file = if blocks.is_empty() {
             None
         } else {
-            Some(
-                self.job
-                    .location
-                    .write_data_file(self.generation, "changes", move || encode_change_file(&blocks))
-                    .await?,
-            )
+            Some(self.write_data_file("changes", move || encode_change_file(&blocks)).await?)
         };
         {
             let mut manifest = self.manifest.borrow_mut();
@@ -185,19 +178,41 @@ impl<'a> ShareWriter<'a> {
             .iter()
             .zip(contents)
             .try_for_each(|(file, bytes)| append_blocks(&mut blocks, &file.name, &bytes))?;
-        let mut merged = self
-            .job
-            .location
-            .write_data_file(self.generation, "changes", move || encode_change_file(&blocks))
-            .await?;
+        let mut merged = self.write_data_file("changes", move || encode_change_file(&blocks)).await?;
         merged.level = files[0].level + 1;
         self.manifest.borrow_mut().change_files.splice(start.., [merged]);
         Ok(())
     }
 
+    /// Runs `encode` on another thread, and stores its result under a new name.
+    async fn write_data_file(
+        &self,
+        kind: &str,
+        encode: impl FnOnce() -> Vec<u8> + Send + 'static,
+    ) -> Result<FileRecord> {
+        let name = format!(
+            "{}/{kind}/{:032x}",
+            format_generation_directory(self.generation),
+            rand::random::<u128>()
+        );
+        let (record, bytes) = tokio::task::spawn_blocking(move || {
+            let bytes = encode();
+            (FileRecord::new(name, &bytes), Bytes::from(bytes))
+        })
+        .await?;
+        let write_file =
+            async || self.job.location.write_data_file(&record.name, &bytes, kind == "scan").await;
+        self.job.repeat_while_following(write_file).await?;
+        Ok(record)
+    }
+
+    pub async fn write_manifest(&self, is_final: bool) -> Result<()> {
+        self.job.repeat_while_following(async || self.try_write_manifest(is_final).await).await
+    }
+
     /// Stores the manifest under the next sequence number, after merging whatever another writer has stored. With
     /// `is_final`, it also verifies that no higher number exists: a paused process can create one that was deleted.
-    pub async fn write_manifest(&self, is_final: bool) -> Result<()> {
+    async fn try_write_manifest(&self, is_final: bool) -> Result<()> {
         let (location, deadline) = (&self.job.location, Instant::now() + self.job.timeout);
         loop {
             let mut manifest = self.manifest.borrow().clone();

@@ -109,6 +109,13 @@ impl Location {
         result.await.with_context(|| format!("cannot delete the expired files in {directory}"))
     }
 
+    pub async fn delete_scan(&self, number: u64) -> Result<()> {
+        let directory = format!("{}/scan", format_generation_directory(number));
+        self.delete_directory(&directory)
+            .await
+            .with_context(|| format!("cannot delete the expired files in {directory}"))
+    }
+
     async fn delete_directory(&self, directory: &str) -> Result<()> {
         let Some(root) = &self.directory else {
             let objects = self.store.list(Some(&directory.into()));

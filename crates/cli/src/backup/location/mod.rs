@@ -21,9 +21,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zonemeta_backup::{
-    FileRecord, decode_document, describe_damage, encode_document, format_generation_directory,
-};
+use zonemeta_backup::{FileRecord, decode_document, describe_damage, encode_document};
 use zonemeta_protocol::{Error, ErrorCode};
 use zonemeta_storage::OsFileSystem;
 
@@ -92,27 +90,13 @@ impl Location {
         result.map(drop).with_context(|| format!("cannot write {name}"))
     }
 
-    /// Runs `encode` on another thread, and stores its result under a new name.
-    pub async fn write_data_file(
-        &self,
-        generation: u64,
-        kind: &str,
-        encode: impl FnOnce() -> Vec<u8> + Send + 'static,
-    ) -> Result<FileRecord> {
-        let name =
-            format!("{}/{kind}/{:032x}", format_generation_directory(generation), rand::random::<u128>());
-        let (record, bytes) = tokio::task::spawn_blocking(move || {
-            let bytes = encode();
-            (FileRecord::new(name, &bytes), Bytes::from(bytes))
-        })
-        .await?;
-        let upload = async || self.write_file(&record.name, bytes.clone()).await;
-        // A change file must not wait for the scans.
-        match self.upload_limiter.as_ref().filter(|_| kind == "scan") {
-            Some(limiter) => limiter.run_upload(upload).await?,
-            None => upload().await?,
+    /// A scan file waits for its turn on a slow link. A change file must not.
+    pub async fn write_data_file(&self, name: &str, bytes: &Bytes, is_scan: bool) -> Result<()> {
+        let upload = async || self.write_file(name, bytes.clone()).await;
+        match self.upload_limiter.as_ref().filter(|_| is_scan) {
+            Some(limiter) => limiter.run_upload(upload).await,
+            None => upload().await,
         }
-        Ok(record)
     }
 
     /// Verifies the checksum.

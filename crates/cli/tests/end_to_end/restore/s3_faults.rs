@@ -128,3 +128,26 @@ fn read_the_manifests_of_other_processes_only_in_process_0() {
     wait_until(|| (count_requests("/progress/1/") > 4).then_some(()).ok_or("no manifests".to_owned()));
     assert_eq!(count_requests("/progress/0/") + count_requests("/manifest-0"), 0);
 }
+
+#[test]
+fn store_each_scan_file_once_although_the_destination_is_full_meanwhile() {
+    let (cluster, scan_count, rejection_count) = (DevCluster::start(3), AtomicU64::new(0), AtomicU64::new(0));
+    let client = cluster.connect_http(0);
+    run_line(&cluster, "bucket create photos --stripe-count 4").expect_success();
+    (0..40).for_each(|number| _ = put_volume(&client, "photos", &format!("key-{number}"), number));
+    let server = FakeS3::start(move |request| {
+        let is_put = request.method == "PUT";
+        let previous_count =
+            scan_count.fetch_add(u64::from(is_put && request.key.contains("/scan/")), Ordering::SeqCst);
+        let is_full = is_put && previous_count >= 2 && rejection_count.fetch_add(1, Ordering::SeqCst) < 8;
+        if is_full { Fault::Reject(403) } else { Fault::None }
+    });
+    let _follower =
+        ChildGuard(server.build_command(&cluster, &format!("backup {LOCATION} --follow")).spawn().unwrap());
+    wait_until(|| {
+        let output =
+            run_command(&mut server.build_command(&cluster, &format!("restore {LOCATION} --dry-run")));
+        (output.exit_code == Some(0)).then_some(()).ok_or(output.stderr)
+    });
+    assert_eq!(server.state.lock().unwrap().objects.keys().filter(|key| key.contains("/scan/")).count(), 4);
+}
