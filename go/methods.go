@@ -12,7 +12,7 @@ import (
 // Any other method counts as a write that cannot be repeated without a request ID.
 var (
 	readNames       = regexp.MustCompile(`^(Get|List|Scan|Find|Read|Locate)`)
-	idempotentNames = regexp.MustCompile(`^(AcknowledgeGarbage|(Create|Renew|Release)GarbageHold)$`)
+	idempotentNames = regexp.MustCompile(`^(AcknowledgeGarbage|(Renew|Release)GarbageHold)$`)
 	methodsByPath   = buildMethodTable()
 )
 

@@ -52,6 +52,7 @@ impl RestoredBucket {
             change_retention_s: feed.map(|feed| feed.retention_s),
             lifecycle_rules: (!rules.is_empty()).then(|| rules.into()),
             quota,
+            quota_limit: None,
         }
     }
 }

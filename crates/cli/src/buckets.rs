@@ -3,6 +3,7 @@
 use anyhow::Result;
 use zonemeta_protocol::{
     BucketOptions, BucketSummary, BucketUpdate, LifecycleRule, LifecycleRules, ListBucketPage, Output, Quota,
+    QuotaLimit,
 };
 
 use crate::expiry_preview::preview_expiry;
@@ -189,19 +190,19 @@ pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Re
                     "{preview}. Nothing was changed; add --expire-existing to set them"
                 );
             }
-            let mut quota = None;
-            if max_objects.is_some() || max_bytes.is_some() {
-                let current = session.client.get_bucket(&bucket).await?.quota.unwrap_or_default();
-                quota = Some(Quota {
-                    max_objects: max_objects.map_or(current.max_objects, |limit| limit.0),
-                    max_bytes: max_bytes.map_or(current.max_bytes, |limit| limit.0),
-                });
-            }
+            let (quota, quota_limit) = match (max_objects, max_bytes) {
+                (Some(Limit(max_objects)), Some(Limit(max_bytes))) => {
+                    (Some(Quota { max_objects, max_bytes }), None)
+                }
+                (Some(Limit(count)), None) => (None, Some(QuotaLimit::MaxObjects(count))),
+                (None, limit) => (None, limit.map(|Limit(size_bytes)| QuotaLimit::MaxBytes(size_bytes))),
+            };
             let update = BucketUpdate {
                 versioning: versioning.then_some(true),
                 change_retention_s,
                 lifecycle_rules,
                 quota,
+                quota_limit,
             };
             print_bucket(session, session.client.update_bucket(&bucket, update).await?)
         }

@@ -79,7 +79,10 @@ impl Buckets {
             || self.miss_count >= 2 + self.cache.get_entry_count() / CACHED_BUCKETS_PER_MISS;
         if is_due && !self.is_prefetching && self.cache.get_entry_count() < MAX_PREFETCHED_BUCKET_COUNT {
             self.is_prefetching = true;
-            let body = RequestBody::ListCachedBuckets { start_after: self.prefetch_cursor.clone() };
+            let body = RequestBody::ListCachedBuckets {
+                start_after: self.prefetch_cursor.clone(),
+                after_version: 0,
+            };
             router.start_shared_call(CallRequest::AnyNode(body), Owner::CatalogPrefetch);
         }
     }

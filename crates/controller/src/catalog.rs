@@ -9,25 +9,23 @@ use zonemeta_protocol::limits::{
     MIN_RESTORED_VERSION_FLOOR, validate_new_bucket_name, validate_range,
 };
 use zonemeta_protocol::{
-    BucketId, BucketInfo, BucketLayout, BucketOptions, CatalogBounds, CatalogChanges, CatalogEntry,
-    CatalogSync, DeletionPhase, ERA_SHIFT, Error, NodeId, Operation, Timestamp, UsedTimes,
+    BucketId, BucketInfo, BucketLayout, BucketOptions, BucketSettings, CatalogBounds, CatalogChanges,
+    CatalogEntry, CatalogSync, DeletionPhase, ERA_SHIFT, Error, NodeId, Operation, Timestamp, UsedTimes,
+    paging,
 };
 
 use crate::ControlMachine;
 use crate::counters::Counters;
 use crate::purge_schedule::PurgeSchedule;
 
-/// A name with this many deleted buckets cannot be created again. An encoded bucket takes at most 56 bytes,
-/// so an entry stays below 570 KiB.
+/// A name with this many deleted buckets cannot be created again. A bucket takes at most 56 bytes in a row
+/// and 210 in a message, so an entry stays below 570 KiB and 2.2 MiB.
 pub const MAX_DELETED_BUCKETS_PER_NAME: usize = 10_000;
 
 /// The memory of a name on the controller's leader: in this catalog, in the node's copy and in the cache of its client.
 const MEMORY_BYTES_PER_NAME: usize = 2 << 10;
 /// The part of that which every node has.
 pub const COPY_BYTES_PER_NAME: usize = 1 << 10;
-
-/// A page ends once it holds this many deleted buckets and fences, which keeps it below 1 MiB.
-const MAX_ITEMS_PER_PAGE: usize = 5_000;
 
 /// Each mutation returns the changed entry, or `None` if it has no effect. [`Catalog::insert_entry`] then
 /// makes the change visible.
@@ -111,13 +109,19 @@ impl Catalog {
 
     /// Returns the entry as it enters `self.era`. Its version replaces every lost one in the caches, and its deletion
     /// attempt every lost one in the shards. A decided deletion finishes, since the reconciliation tells every shard. Any
-    /// other attempt ends, because its fences may be gone.
+    /// other attempt ends, because its fences may be gone. Lifecycle rules are paused, because their removal may be lost.
     pub fn recover_entry(&mut self, name: &str) -> CatalogEntry {
         let mut entry = self.get_entry(name);
         remove_committed_bucket(&mut entry);
         if let Some(bucket) = &mut entry.current {
             bucket.deletion_attempt = self.era << ERA_SHIFT;
             (bucket.deletion_phase, bucket.max_version_counter) = (None, 0);
+            entry
+                .updates
+                .pending
+                .iter_mut()
+                .chain([&mut entry.updates.published])
+                .for_each(BucketSettings::pause_rules);
             // The shards still have this bucket's outcomes, so only a write without one is refused.
             entry.fences.raise_floor(Some(zonemeta_protocol::build_uuid(self.recovered_at_ms, [0; 10])));
         } else {
@@ -303,19 +307,12 @@ impl Catalog {
 
 /// Returns as many of the first `entries` as fit in one response.
 pub fn collect_page<'a>(entries: impl Iterator<Item = &'a CatalogEntry>) -> Vec<CatalogEntry> {
-    let mut item_count = 0;
-    let page = entries.take(MAX_PAGE_ENTRIES as usize).take_while(|entry| {
-        let has_capacity = item_count < MAX_ITEMS_PER_PAGE;
-        item_count += count_items(entry);
-        has_capacity
-    });
-    page.cloned().collect()
+    paging::take_page(entries, MAX_PAGE_ENTRIES as usize).into_iter().cloned().collect()
 }
 
 /// Whether more entries may follow this result of [`collect_page`].
 pub fn is_page_full(page: &[CatalogEntry]) -> bool {
-    page.len() >= MAX_PAGE_ENTRIES as usize
-        || page.iter().map(count_items).sum::<usize>() >= MAX_ITEMS_PER_PAGE
+    paging::is_page_full(page, MAX_PAGE_ENTRIES as usize)
 }
 
 /// `entries` is a result of [`collect_page`].
@@ -325,10 +322,6 @@ pub(crate) fn build_changes(
     entries: Vec<CatalogEntry>,
 ) -> CatalogChanges {
     CatalogChanges { request, bounds, is_last_page: !is_page_full(&entries), entries }
-}
-
-fn count_items(entry: &CatalogEntry) -> usize {
-    entry.deleted.len() + entry.fences.get_uuid_count()
 }
 
 /// Moves the current bucket to the deleted ones, if its deletion is committing.

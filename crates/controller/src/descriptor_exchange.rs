@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use zonemeta_protocol::{
     BucketDescriptor, BucketId, BucketLayout, BucketSettings, DescriptorPage, ERA_SHIFT,
-    MAX_PAGE_DESCRIPTOR_COUNT, MAX_PAGE_RULE_BYTES, Operation, PositionRange,
+    MAX_PAGE_DESCRIPTOR_COUNT, Operation, PositionRange, paging,
 };
 use zonemeta_replication::MachineContext;
 
@@ -36,18 +36,16 @@ impl CatalogDescriptors {
         is_provisional: bool,
     ) -> DescriptorPage {
         let remainder = &self.0[self.0.partition_point(|(layout, _)| layout.bucket_id < first_id)..];
-        let mut rule_bytes = 0;
-        let page_count = (remainder.iter().take(MAX_PAGE_DESCRIPTOR_COUNT))
-            .take_while(|(_, descriptor)| {
-                rule_bytes += descriptor.settings.estimate_rule_bytes();
-                rule_bytes <= MAX_PAGE_RULE_BYTES
-            })
-            .count();
-        let descriptors = (remainder.iter().take(page_count))
-            .filter(|(layout, _)| layout.iter_slots_in(range).next().is_some());
-        let next_id = remainder.get(page_count).map(|(layout, _)| layout.bucket_id);
-        DescriptorPage { first_id, next_id, descriptors: descriptors.cloned().collect(), is_provisional }
+        let (examined, unexamined) = remainder.split_at(remainder.len().min(MAX_PAGE_DESCRIPTOR_COUNT));
+        let mut selected = examined.iter().filter(|(layout, _)| has_stripe_in(layout, range));
+        let descriptors = paging::take_page(&mut selected, usize::MAX).into_iter().cloned().collect();
+        let next_id = selected.next().or(unexamined.first()).map(|(layout, _)| layout.bucket_id);
+        DescriptorPage { first_id, next_id, descriptors, is_provisional }
     }
+}
+
+pub(crate) fn has_stripe_in(layout: &BucketLayout, range: &PositionRange) -> bool {
+    layout.iter_slots_in(range).next().is_some()
 }
 
 impl ControlMachine {

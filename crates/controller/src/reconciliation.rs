@@ -9,7 +9,7 @@ use zonemeta_protocol::{
 use zonemeta_replication::MachineContext;
 
 use crate::catalog::Catalog;
-use crate::descriptor_exchange::CatalogDescriptors;
+use crate::descriptor_exchange::{CatalogDescriptors, has_stripe_in};
 use crate::machine::ControlMachine;
 use crate::planning::validate_descriptor;
 use crate::rows;
@@ -174,7 +174,9 @@ impl ControlMachine {
         if Feature::BucketSettings.is_enabled(self.cluster_version.max(context.cluster_version)) {
             request.page = descriptors.build_page(&shard.range, first_id, is_provisional);
         } else {
-            request.set_deletions(&descriptors.0);
+            request.set_deletions(
+                descriptors.0.iter().filter(|(layout, _)| has_stripe_in(layout, &shard.range)),
+            );
         }
         *request_count += 1;
         *request_bytes += request.measure_encoded_bytes()

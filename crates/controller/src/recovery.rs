@@ -19,13 +19,13 @@ pub fn read_catalog_version(machine_state: &[u8]) -> u64 {
 }
 
 /// Adds the rows of those `entries`, from a node's copy of the catalog, that are later than `machine_state`.
-pub fn write_later_entries(
+pub fn write_later_entries<'a>(
     machine_state: &[u8],
-    entries: &[zonemeta_protocol::CatalogEntry],
+    entries: impl Iterator<Item = &'a zonemeta_protocol::CatalogEntry>,
     builder: &mut zonemeta_storage::WriteBatchBuilder,
 ) {
     let version = read_catalog_version(machine_state);
-    for entry in entries.iter().filter(|entry| entry.version > version) {
+    for entry in entries.filter(|entry| entry.version > version) {
         let rows = [crate::rows::encode_entry(entry)].into_iter().chain(crate::rows::encode_updates(entry));
         rows.for_each(|(key, value)| builder.put_row(&key, &value));
     }

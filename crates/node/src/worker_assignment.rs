@@ -100,6 +100,7 @@ impl WorkerAssignment {
             RequestBody::RecoverReplica(order) | RequestBody::RecoverReplicaWithDeletions(order, _) => {
                 self.find_shard_worker(order.shard_id)
             }
+            RequestBody::StageCatalogEntries { .. } => self.find_shard_worker(ShardId::CONTROLLER),
             RequestBody::RecoverOldRows(order) => self.find_shard_worker(order.descriptor.id),
             RequestBody::GetReplicas { worker_index } | RequestBody::GetHotKeys { worker_index } => {
                 *worker_index as usize % self.worker_count

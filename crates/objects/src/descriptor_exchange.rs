@@ -2,7 +2,7 @@
 
 use zonemeta_protocol::{
     BucketDescriptor, BucketId, BucketSettings, BucketState, BucketStatus, CatalogSummary, DescriptorPage,
-    DescriptorReport, MAX_PAGE_DESCRIPTOR_COUNT, MAX_PAGE_RULE_BYTES,
+    DescriptorReport, MAX_PAGE_DESCRIPTOR_COUNT, paging,
 };
 
 use crate::machine::ObjectMachine;
@@ -12,12 +12,27 @@ impl ObjectMachine {
         for (layout, descriptor) in &page.descriptors {
             self.merge_descriptor(*layout, descriptor);
         }
+        if catalog.era > self.buckets.reconciled.value.catalog.era {
+            self.pause_earlier_rules(catalog, page);
+        }
         if page.next_id.is_none() {
             self.replace_lost_statuses(catalog, page.is_provisional);
             self.buckets.remove_void_statuses(catalog.era);
             self.buckets.may_differ_from_catalog = self.buckets.has_provisional_fences();
         }
         self.build_descriptor_report(catalog, page)
+    }
+
+    /// Pauses the rules from before the controller's recovery. The catalog has paused its own, but the shard's may be newer.
+    fn pause_earlier_rules(&mut self, catalog: &CatalogSummary, page: &DescriptorPage) {
+        let earlier = (self.iter_page_descriptors(catalog, page))
+            .filter(|(_, stored)| stored.settings.get_era() < catalog.era)
+            .filter(|(_, stored)| stored.settings.lifecycle_rules.iter().any(|rule| !rule.is_paused))
+            .map(|(bucket_id, stored)| (bucket_id, stored.settings.clone()));
+        for (bucket_id, mut settings) in Vec::from_iter(earlier) {
+            settings.pause_rules();
+            self.merge_into_stored_descriptor(bucket_id, &settings.into());
+        }
     }
 
     /// Fences the buckets whose deletion the controller has lost, or opens them once it has heard from every shard. By
@@ -41,26 +56,33 @@ impl ObjectMachine {
     }
 
     fn build_descriptor_report(&self, catalog: &CatalogSummary, page: &DescriptorPage) -> DescriptorReport {
-        let mut report = DescriptorReport { next_id: page.next_id, ..DescriptorReport::default() };
         let initial_settings = BucketSettings::default();
-        let descriptors = (self.buckets.iter_descriptors(page.first_id))
-            .take_while(|(bucket_id, _)| page.next_id.is_none_or(|next_id| *bucket_id < next_id))
-            .filter(|(bucket_id, _)| catalog.current_ids.contains_id(*bucket_id));
-        let mut rule_bytes = 0;
-        for (bucket_id, stored) in descriptors {
-            if report.newer_settings.len() == MAX_PAGE_DESCRIPTOR_COUNT || rule_bytes > MAX_PAGE_RULE_BYTES {
-                report.next_id = Some(bucket_id);
-                break;
-            }
+        let find_sent_settings = |bucket_id| {
             let index = page.descriptors.binary_search_by_key(&bucket_id, |(layout, _)| layout.bucket_id);
-            if stored.settings
-                != *index.map_or(&initial_settings, |index| &page.descriptors[index].1.settings)
-            {
-                rule_bytes += stored.settings.estimate_rule_bytes();
-                report.newer_settings.push((bucket_id, stored.settings.clone()));
-            }
-            report.deleted_ids.extend(stored.was_deleted.then_some(bucket_id));
-        }
-        report
+            index.map_or(&initial_settings, |index| &page.descriptors[index].1.settings)
+        };
+        let mut differing = (self.iter_page_descriptors(catalog, page))
+            .filter(|(bucket_id, stored)| stored.settings != *find_sent_settings(*bucket_id))
+            .map(|(bucket_id, stored)| (bucket_id, stored.settings.clone()));
+        let newer_settings = paging::take_page(&mut differing, MAX_PAGE_DESCRIPTOR_COUNT);
+        let next_id = differing.next().map(|(bucket_id, _)| bucket_id).or(page.next_id);
+        let deleted_ids = (self.iter_page_descriptors(catalog, page))
+            .filter(|(bucket_id, stored)| {
+                stored.was_deleted && next_id.is_none_or(|next_id| *bucket_id < next_id)
+            })
+            .map(|(bucket_id, _)| bucket_id)
+            .collect();
+        DescriptorReport { next_id, newer_settings, deleted_ids }
+    }
+
+    /// Returns the shard's descriptors of the current buckets among the IDs that `page` covers.
+    fn iter_page_descriptors(
+        &self,
+        catalog: &CatalogSummary,
+        page: &DescriptorPage,
+    ) -> impl Iterator<Item = (BucketId, &BucketDescriptor)> {
+        (self.buckets.iter_descriptors(page.first_id))
+            .take_while(|(bucket_id, _)| page.next_id.is_none_or(|next_id| *bucket_id < next_id))
+            .filter(|(bucket_id, _)| catalog.current_ids.contains_id(*bucket_id))
     }
 }

@@ -189,3 +189,29 @@ fn fence_bucket_with_lost_deletion_until_controller_has_heard_every_shard() {
         assert_eq!(count_requests_for_catalog(&mut shard), 0);
     }
 }
+
+#[test]
+fn pause_rules_that_only_the_shard_has_when_the_controller_is_recovered() {
+    let build_settings = |generation, is_paused| {
+        let rule = LifecycleRule { expire_after_s: Some(60), is_paused, ..Default::default() };
+        BucketSettings { generation, lifecycle_rules: vec![rule], ..Default::default() }
+    };
+    let merge_settings = |shard: &mut Shard, settings: BucketSettings| {
+        let command = BucketCommand::MergeDescriptor(settings.into());
+        let request = BucketRequest { position: Position::from_slot(0), layout: LAYOUT, command };
+        shard.execute_request(request.into()).unwrap();
+    };
+    let mut shard = Shard::new();
+    merge_settings(&mut shard, build_settings(9, false));
+    let page =
+        DescriptorPage { descriptors: vec![(LAYOUT, build_settings(5, true).into())], ..Default::default() };
+    let expected = [(LAYOUT.bucket_id, build_settings(9, true))];
+    assert_eq!(send_page(&mut shard, 1, page.clone()).newer_settings, expected);
+
+    // A delayed copy resumes nothing, unlike an update by the recovered controller.
+    merge_settings(&mut shard, build_settings(9, false));
+    assert_eq!(send_page(&mut shard, 1, page.clone()).newer_settings, expected);
+    let resumed = build_settings(CONTROLLER_COUNTS_PER_ERA + 1, false);
+    merge_settings(&mut shard, resumed.clone());
+    assert_eq!(send_page(&mut shard, 1, page).newer_settings, [(LAYOUT.bucket_id, resumed)]);
+}

@@ -51,6 +51,7 @@ impl RequestBody {
             RequestBody::RecoverReplica(_)
             | RequestBody::RecoverReplicaWithDeletions(..)
             | RequestBody::RecoverOldRows(_)
+            | RequestBody::StageCatalogEntries { .. }
             | RequestBody::StoreRecoveryFence(_)
             | RequestBody::AnnounceNodes(_)
             | RequestBody::Bootstrap(_)

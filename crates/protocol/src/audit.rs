@@ -44,6 +44,8 @@ impl RequestBody {
             RequestBody::RecoverReplica(_)
             | RequestBody::RecoverReplicaWithDeletions(..)
             | RequestBody::RecoverOldRows(_) => build_entry("recover_replica", ()),
+            // A step of a recovery, whose fence and order have lines.
+            RequestBody::StageCatalogEntries { .. } => None,
             RequestBody::WaiveOutage { .. } => build_entry("waive_outage", self),
             _ => build_entry("call_node", self),
         }

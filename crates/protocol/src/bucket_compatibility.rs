@@ -61,8 +61,11 @@ impl BucketCommand {
 
 impl Reconciliation {
     /// Replaces `page` below cluster version 7.
-    pub fn set_deletions(&mut self, descriptors: &[(BucketLayout, BucketDescriptor)]) {
-        self.deletions = (descriptors.iter())
+    pub fn set_deletions<'a>(
+        &mut self,
+        descriptors: impl Iterator<Item = &'a (BucketLayout, BucketDescriptor)>,
+    ) {
+        self.deletions = descriptors
             .map(|(layout, BucketDescriptor { status, .. })| (*layout, status.attempt, status.state))
             .collect();
     }

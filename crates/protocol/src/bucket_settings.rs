@@ -70,9 +70,29 @@ pub struct BucketUpdate {
     pub lifecycle_rules: Option<LifecycleRules>,
     /// Replaces both limits. One without a limit removes the quota.
     pub quota: Option<Quota>,
+    /// Replaces one limit after `quota`, and keeps the other. A proxy of 0.4.0 refuses it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub quota_limit: Option<QuotaLimit>,
+}
+
+/// One limit of a [`Quota`]. `None` removes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QuotaLimit {
+    MaxObjects(Option<u64>),
+    MaxBytes(Option<u64>),
 }
 
 impl BucketUpdate {
+    /// Returns the quota that replaces `current`, if the update changes any limit.
+    pub fn compute_quota(&self, current: Option<Quota>) -> Option<Quota> {
+        let quota = self.quota.or(current).unwrap_or_default();
+        match self.quota_limit {
+            None => self.quota,
+            Some(QuotaLimit::MaxObjects(max_objects)) => Some(Quota { max_objects, ..quota }),
+            Some(QuotaLimit::MaxBytes(max_bytes)) => Some(Quota { max_bytes, ..quota }),
+        }
+    }
+
     pub fn validate(&self) -> Result<(), Error> {
         validate_range(
             "change_retention_s",
@@ -80,7 +100,7 @@ impl BucketUpdate {
             0,
             MAX_CHANGE_RETENTION_S,
         )?;
-        let Quota { max_objects, max_bytes } = self.quota.unwrap_or_default();
+        let Quota { max_objects, max_bytes } = self.compute_quota(None).unwrap_or_default();
         validate_integer("quota.max_objects", max_objects.unwrap_or(0))?;
         validate_integer("quota.max_bytes", max_bytes.unwrap_or(0))?;
         self.lifecycle_rules.as_ref().map_or(Ok(()), |rules| LifecycleRule::validate_rules(&rules.0))
@@ -96,7 +116,7 @@ impl BucketSettings {
     /// Returns the settings of `bucket` after `update`, with the same `generation`.
     pub fn apply_update(&self, bucket: &str, update: &BucketUpdate) -> Result<BucketSettings, Error> {
         update.validate()?;
-        let BucketUpdate { versioning, change_retention_s, ref lifecycle_rules, quota } = *update;
+        let BucketUpdate { versioning, change_retention_s, ref lifecycle_rules, .. } = *update;
         if self.versioning && versioning == Some(false) {
             return Err(Error::invalid_argument(
                 "versioning is false, and the bucket has versioning; it can be turned on, but not off",
@@ -111,7 +131,7 @@ impl BucketSettings {
             versioning: versioning.unwrap_or(self.versioning),
             feed,
             lifecycle_rules: lifecycle_rules.as_ref().map_or(&self.lifecycle_rules, |rules| &rules.0).clone(),
-            quota: quota.or(self.quota).filter(|quota| *quota != Quota::default()),
+            quota: update.compute_quota(self.quota).or(self.quota).filter(|quota| *quota != Quota::default()),
             ..*self
         })
     }
@@ -121,18 +141,22 @@ impl BucketSettings {
         LifecycleRule::estimate_size_bytes(&self.lifecycle_rules)
     }
 
+    /// For a recovery of the controller, which may have lost the removal of a rule. The `generation` stays, so that a later
+    /// update that only a shard has still replaces these settings.
+    pub fn pause_rules(&mut self) {
+        self.lifecycle_rules.iter_mut().for_each(|rule| rule.is_paused = true);
+    }
+
     /// Keeps the higher `generation`. Versioning stays on even if that lacks it, as one from a recovered controller can:
-    /// a key with a history must never get an unversioned write.
+    /// a key with a history must never get an unversioned write. Within a generation, a rule stays paused.
     pub fn merge_settings(&mut self, other: &BucketSettings) {
         let versioning = self.versioning || other.versioning;
         if other.generation > self.generation {
             self.clone_from(other);
+        } else if other.generation == self.generation {
+            let pairs = self.lifecycle_rules.iter_mut().zip(&other.lifecycle_rules);
+            pairs.for_each(|(rule, other_rule)| rule.is_paused |= other_rule.is_paused);
         }
         self.versioning = versioning;
-    }
-
-    /// Compares everything but `generation`.
-    pub fn has_same_values(&self, other: &BucketSettings) -> bool {
-        *self == BucketSettings { generation: self.generation, ..other.clone() }
     }
 }

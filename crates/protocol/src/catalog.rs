@@ -50,6 +50,7 @@ impl BucketOptions {
             change_retention_s: Some(self.change_retention_s).filter(|&retention_s| retention_s > 0),
             lifecycle_rules: Some(self.lifecycle_rules.clone()).filter(|rules| !rules.0.is_empty()),
             quota: Some(self.quota).filter(|quota| *quota != Quota::default()),
+            quota_limit: None,
         };
         (update != BucketUpdate::default()).then_some(update)
     }
@@ -126,7 +127,7 @@ pub struct CatalogEntry {
     pub fences: RequestFences,
     /// Of `current`.
     pub signature: BucketSignature,
-    /// Of `current`. A node's stored copy of the catalog lacks it.
+    /// Of `current`.
     #[serde(default, with = "codec::tagged_only")]
     pub updates: UpdateState,
 }

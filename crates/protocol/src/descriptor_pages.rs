@@ -9,8 +9,6 @@ use crate::{BucketDescriptor, BucketId, BucketLayout, BucketSettings};
 
 /// The most descriptors in a page, and the most settings in a report.
 pub const MAX_PAGE_DESCRIPTOR_COUNT: usize = 4096;
-/// A page or a report ends once its lifecycle rules have reached this size.
-pub const MAX_PAGE_RULE_BYTES: usize = 1 << 20;
 
 /// The catalog's descriptors for the bucket IDs from `first_id` to `next_id`, exclusive.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -32,6 +32,7 @@ mod node_health;
 mod node_info;
 mod operation;
 mod packed_record;
+pub mod paging;
 mod partition;
 mod plan;
 mod planning;

@@ -89,6 +89,10 @@ pub struct RecoveryOrder {
     pub missed_splits: Vec<MissedSplit>,
     /// For the controller: committed entries that the replica may lack.
     pub catalog_entries: Vec<CatalogEntry>,
+    /// The number of further entries, from [`crate::RequestBody::StageCatalogEntries`]. The order is refused unless the
+    /// node has them all.
+    #[serde(default, with = "codec::tagged_only")]
+    pub staged_entry_count: usize,
 }
 
 /// Like [`RecoveryOrder`] for a shard without a complete replica. It starts from the rows that the node had before it

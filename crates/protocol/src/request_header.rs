@@ -90,7 +90,7 @@ mod tests {
             let request = Request {
                 id,
                 timeout_ms: 1,
-                body: RequestBody::ListCachedBuckets { start_after: "a".into() },
+                body: RequestBody::ListCachedBuckets { start_after: "a".into(), after_version: 0 },
             };
             let (positional, tagged) = (codec::encode(&request), codec::encode_message(&request));
             assert!(codec::is_tagged(&tagged));

@@ -28,6 +28,10 @@ pub struct CreateGarbageHold {
     pub buckets: Vec<String>,
     #[serde(default)]
     pub kind: HoldKind,
+    /// The client sets it, so that a repeated request does not create a hold again that has ended. The controller answers
+    /// [`HoldResponse::NextHoldId`] instead if a hold of the name may have had this ID or a later one, and always to 0.
+    #[serde(default)]
+    pub min_hold_id: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,6 +125,8 @@ pub enum HoldResponse {
     NoSuchBucket(String),
     /// The message of a `precondition_failed`.
     Conflict(String),
+    /// See [`CreateGarbageHold::min_hold_id`].
+    NextHoldId(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -55,9 +55,12 @@ pub enum RequestBody {
     ExchangeRegistry(Arc<ClusterMap>),
     /// Reserves an index of the positional encoding.
     Retired,
-    /// Returns `CachedBuckets`: up to 1,000 entries of the node's copy of the catalog, by name. Fewer mark its end.
+    /// Returns `CachedBuckets`: a [page](crate::paging) of up to 1,000 entries of the node's copy of the catalog, by name.
     ListCachedBuckets {
         start_after: String,
+        /// Omits the entries up to this version. Release 0.4.0 ignores it.
+        #[serde(default, with = "crate::codec::tagged_only")]
+        after_version: u64,
     },
     /// Like `GetMap`, for the shards that contain `positions`.
     GetShards {
@@ -97,6 +100,11 @@ pub enum RequestBody {
     /// Returns `HotKeys` for the shards of one worker, numbered from 0. Refused below cluster version 7.
     GetHotKeys {
         worker_index: u32,
+    },
+    /// Returns `Done`. The controller's survivor keeps this page of entries in memory for the [`RecoveryOrder`] of `epoch`.
+    StageCatalogEntries {
+        epoch: crate::RecoveryEpoch,
+        entries: Vec<CatalogEntry>,
     },
 }
 

@@ -327,8 +327,8 @@ class Operations:
     def create_garbage_hold(
         self, name: str, *, duration_s: int, buckets: Sequence[str] = ()
     ) -> Call[types.GarbageHold]:
-        body = {"name": name, "duration_s": duration_s, "buckets": buckets}
-        return build_idempotent_write("create_garbage_hold", types.GarbageHold, **body)
+        body: dict[str, Any] = {"name": name, "duration_s": duration_s, "buckets": buckets}
+        return build_call("create_garbage_hold", Request(body, is_write=True), types.GarbageHold)
 
     @define_call
     def renew_garbage_hold(self, hold_id: int, *, is_final: bool = False) -> Call[types.GarbageHold]:

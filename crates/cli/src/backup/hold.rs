@@ -50,6 +50,7 @@ impl ExportHold {
             duration_s,
             buckets: if buckets.len() <= MAX_HELD_BUCKET_COUNT { buckets.to_vec() } else { Vec::new() },
             kind: HoldKind::Export,
+            min_hold_id: None,
         };
         match request_hold(timeout, async || client.create_garbage_hold(request.clone()).await).await {
             Ok((hold, restorable_until)) => {

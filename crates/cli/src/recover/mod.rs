@@ -133,6 +133,9 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
             "The inventory may lack the controller's epoch ({error}). Run `zonemeta admin update-inventory` once it serves."
         ));
     }
+    if reports.iter().any(|report| report.shard_id == ShardId::CONTROLLER && report.is_executed()) {
+        report::print_paused_rules(session).await;
+    }
     if is_executed && !arguments.dry_run && !arguments.destroyed_node.is_empty() {
         print_notice("Remove the destroyed nodes from the registry with `zonemeta admin decommission`.");
     }
@@ -283,7 +286,9 @@ async fn execute_decision(
     if is_dry_run {
         return Ok(Outcome::Planned(summary));
     }
-    call_node(session, plan.survivor, plan.build_order_request()).await?;
+    for body in plan.build_requests() {
+        call_node(session, plan.survivor, body).await?;
+    }
     let is_serving = wait_for_service(session, plan.survivor, plan.order.shard_id).await;
     Ok(if is_serving { Outcome::Reconciling(summary) } else { Outcome::Copying(summary) })
 }

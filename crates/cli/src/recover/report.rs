@@ -6,7 +6,7 @@ use zonemeta_client::recovery::RecoveryPlan;
 use zonemeta_protocol::{NodeId, Position, ShardId};
 
 use crate::backup::format_range;
-use crate::output::{escape_message, print_json, print_line};
+use crate::output::{escape_message, print_json, print_line, print_notice};
 use crate::session::Session;
 use crate::status::{format_node_ids, format_shard_id};
 
@@ -17,8 +17,9 @@ Nodes keep what the recovery supersedes for `zonemeta admin salvage`.
 Records in these ranges may name bytes that were collected or deleted. Check their bytes:";
 const CONTROLLER_LOSS: &str = "\
 May be lost in the controller: node registrations, operator settings and garbage holds after the stated log index,
-and the bucket creations and deletions that no node had copied. Repeat them, and see `zonemeta admin holds list`.
-The objects of a lost bucket become unreachable.";
+and the bucket creations, updates and deletions that no node had copied. Repeat them before writes resume, above all
+one that turned versioning on, and see `zonemeta admin holds list`. The objects of a lost bucket become unreachable.
+The recovery pauses every lifecycle rule, because its removal may be lost.";
 
 #[derive(Clone, Serialize)]
 pub struct Plan {
@@ -215,4 +216,22 @@ pub fn print_reports(session: &Session, mut reports: Vec<ShardReport>) -> Result
         print_line("every shard has a leader")?;
     }
     Ok(reports)
+}
+
+/// Names the buckets whose rules wait for the operator. It prints to stderr, so that it also accompanies JSON.
+pub async fn print_paused_rules(session: &Session) {
+    let subject = match session.client.list_buckets().await {
+        Ok(mut buckets) => {
+            buckets.retain(|bucket| bucket.lifecycle_rules.iter().any(|rule| rule.is_paused));
+            if buckets.is_empty() {
+                return;
+            }
+            format!("buckets {}", Vec::from_iter(buckets.into_iter().map(|bucket| bucket.name)).join(", "))
+        }
+        Err(error) => format!("all buckets (their listing failed: {error})"),
+    };
+    print_notice(format_args!(
+        "The lifecycle rules of {subject} are paused. Check them with `zonemeta bucket get`, and resume them with \
+         `zonemeta bucket update --lifecycle-rules`."
+    ));
 }

@@ -30,6 +30,7 @@ mod monitoring;
 mod object_model;
 mod process;
 mod proxy;
+mod recovered_catalog;
 mod recovery;
 mod restore;
 mod salvage;

@@ -80,9 +80,13 @@ fn recover_every_shard_and_controller_after_loss_of_two_zones() {
     assert_eq!(min_floor, Some(4 << 45), "{}", export.stderr);
 }
 
+pub fn execute_operation(cluster: &DevCluster, operation: Operation) -> Reply {
+    execute_at_node(cluster, 0, operation)
+}
+
 #[tokio::main(flavor = "current_thread")]
-pub async fn execute_operation(cluster: &DevCluster, operation: Operation) -> Reply {
-    let client = Client::new(ClientConfig::new(vec![cluster.nodes[0].address.clone()])).unwrap();
+pub async fn execute_at_node(cluster: &DevCluster, node_index: usize, operation: Operation) -> Reply {
+    let client = Client::new(ClientConfig::new(vec![cluster.nodes[node_index].address.clone()])).unwrap();
     match client.execute(operation, Options::with_timeout(TIMEOUT)).await.unwrap() {
         Output::Reply(reply) => *reply,
         output => panic!("output is {output:?}; expected a reply"),

@@ -266,7 +266,10 @@ async fn limit_a_credential_to_its_buckets_on_nodes_and_proxies() {
             Operation::CallShard { shard_id: ShardId(1), request: Box::new(ShardRequest::Get { position }) },
             Operation::CallNode {
                 node_id: NodeId(1),
-                body: Box::new(RequestBody::ListCachedBuckets { start_after: String::new() }),
+                body: Box::new(RequestBody::ListCachedBuckets {
+                    start_after: String::new(),
+                    after_version: 0,
+                }),
             },
             ControlRequest::from(CredentialRequest::ListChanges { after_version: 0 }).into(),
             read_changes(&own_partition, Some(1)),

@@ -1,42 +1,66 @@
 //! Collects the changes to the catalog that the controller's survivor lacks. Every node has a copy of committed entries.
 
-use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
-use zonemeta_protocol::{CONTROLLER_COUNTS_PER_ERA, CatalogEntry, Error, NodeId, Reply, RequestBody, codec};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 
-use super::{RecoveryPlanner, describe_failure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use zonemeta_protocol::{CONTROLLER_COUNTS_PER_ERA, CatalogEntry, Error, NodeId, Reply, RequestBody};
 
-/// Leaves room for the rest of the order.
-const MAX_ENTRY_BYTES: usize = MAX_REQUEST_BYTES - (64 << 10);
+use super::{MAX_CONCURRENT_NODE_COUNT, RecoveryPlanner, describe_failure};
 
 impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C> {
-    /// Returns the entries after `survivor_version` from the newest copy, oldest first, as far as they fit in an order.
+    /// Returns the latest entry of each name that any answering node has above `survivor_version`. The copy with the highest
+    /// version does not suffice: it can lack a name that has changed again since, and another can have entries from a peer.
     pub(super) async fn fetch_later_entries(
         &self,
         survivor_version: u64,
     ) -> Result<Vec<CatalogEntry>, String> {
-        let (version, node_id) = self.newest_catalog;
-        if version <= survivor_version {
-            return Ok(Vec::new());
-        }
         // A copy keeps the entries that an earlier recovery has lost. That recovery moved all others to its era.
-        let era = self.map.controller.get_era().min(version / CONTROLLER_COUNTS_PER_ERA);
-        let known_version = survivor_version.max(era * CONTROLLER_COUNTS_PER_ERA);
-        let (mut entries, mut start_after) = (Vec::new(), String::new());
-        loop {
-            let page = match (self.call_node)(node_id, RequestBody::ListCachedBuckets { start_after }).await {
-                Ok(Reply::CachedBuckets(page)) => page,
-                result => return Err(describe_failure(node_id, result)),
-            };
-            let Some(last) = page.last() else { break };
-            start_after = last.name.clone();
-            entries.extend(page.into_iter().filter(|entry| entry.version > known_version));
-        }
-        entries.sort_unstable_by_key(|entry| entry.version);
-        let mut size_bytes = 0;
-        entries.retain(|entry| {
-            size_bytes += codec::encode(&codec::Tagged(entry)).len();
-            size_bytes <= MAX_ENTRY_BYTES
-        });
-        Ok(entries)
+        let era = self.map.controller.get_era().min(self.max_catalog_version / CONTROLLER_COUNTS_PER_ERA);
+        let after_version = survivor_version.max(era * CONTROLLER_COUNTS_PER_ERA);
+        let entries = RefCell::new(BTreeMap::<String, CatalogEntry>::new());
+        let merge_copy = async |node_id| {
+            let mut start_after = String::new();
+            loop {
+                let body = RequestBody::ListCachedBuckets { start_after, after_version };
+                let page = match (self.call_node)(node_id, body).await {
+                    Ok(Reply::CachedBuckets(page)) => page,
+                    result => return Err(describe_failure(node_id, result)),
+                };
+                let Some(last) = page.last() else { return Ok(()) };
+                start_after = last.name.clone();
+                let mut entries = entries.borrow_mut();
+                for entry in page {
+                    if entry.version > entries.get(&entry.name).map_or(after_version, |known| known.version) {
+                        entries.insert(entry.name.clone(), entry);
+                    }
+                }
+            }
+        };
+        let merges = stream::iter(self.node_ids.iter().copied()).map(merge_copy);
+        merges.buffer_unordered(MAX_CONCURRENT_NODE_COUNT).try_collect::<()>().await?;
+        Ok(entries.into_inner().into_values().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn merge_the_copies_of_all_nodes() {
+        let build_entry =
+            |(name, version): (&str, u64)| CatalogEntry { name: name.into(), version, ..Default::default() };
+        let copies = [vec![("a", 2), ("b", 6), ("c", 9)], vec![("b", 12)], vec![("c", 7), ("d", 8)]];
+        let call_node = async |NodeId(id), body| {
+            let RequestBody::ListCachedBuckets { start_after, .. } = body else { panic!("body is {body:?}") };
+            let next = copies[usize::from(id)].iter().copied().find(|(name, _)| **name > *start_after);
+            Ok(Reply::CachedBuckets(Vec::from_iter(next.map(build_entry))))
+        };
+        let planner = RecoveryPlanner::new(call_node, [0, 1, 2].map(NodeId).into());
+        let entries = planner.fetch_later_entries(5).now_or_never().unwrap().unwrap();
+        assert_eq!(entries, [("b", 12), ("c", 9), ("d", 8)].map(build_entry));
     }
 }

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, future, stream};
 use zonemeta_protocol::{
-    BucketCommand, BucketId, BucketLayout, BucketRequest, ClusterMap, ControlRequest, Error, ErrorCode,
-    MissedSplit, NodeId, OldRowsOrder, Operation, Position, PositionRange, RecoveryEpoch, RecoveryFences,
-    RecoveryOrder, RecoveryState, ReplicaStatus, Reply, RequestBody, ShardDescriptor, ShardId,
+    BucketCommand, BucketId, BucketLayout, BucketRequest, CatalogEntry, ClusterMap, ControlRequest, Error,
+    ErrorCode, MissedSplit, NodeId, OldRowsOrder, Operation, Position, PositionRange, RecoveryEpoch,
+    RecoveryFences, RecoveryOrder, RecoveryState, ReplicaStatus, Reply, RequestBody, ShardDescriptor,
+    ShardId, paging,
 };
 
 pub use self::fencing::RecoveryInventory;
@@ -35,6 +36,8 @@ pub struct RecoveryPlan {
     /// Those of the shard and of its recovered children.
     pub ranges: Vec<PositionRange>,
     pub order: RecoveryOrder,
+    /// The entries of the catalog that do not fit in `order`.
+    staged_pages: Vec<Vec<CatalogEntry>>,
     /// Set if `survivor` has only old rows of this shard. `order` then has no replica and no entry.
     old_rows_descriptor: Option<ShardDescriptor>,
     /// See [`OldRowsOrder::is_empty`].
@@ -53,8 +56,13 @@ impl RecoveryPlan {
         [self.order.shard_id].into_iter().chain(children.map(|split| split.child_id)).collect()
     }
 
-    /// Returns the request for `survivor` that starts the recovery.
-    pub fn build_order_request(&self) -> RequestBody {
+    /// Returns the requests for `survivor` that start the recovery. Send each once the previous one has succeeded.
+    pub fn build_requests(&self) -> impl Iterator<Item = RequestBody> {
+        let stage_page = |entries| RequestBody::StageCatalogEntries { epoch: self.order.epoch, entries };
+        self.staged_pages.iter().cloned().map(stage_page).chain([self.build_order_request()])
+    }
+
+    fn build_order_request(&self) -> RequestBody {
         let other_voters = Some((self.order.epoch, self.order.other_voters.clone()));
         match self.old_rows_descriptor.clone() {
             Some(descriptor) => RequestBody::RecoverOldRows(Box::new(OldRowsOrder {
@@ -100,8 +108,8 @@ pub struct RecoveryPlanner<C> {
     fences: RecoveryFences,
     /// The latest that any node knows, and that of the orders after [`RecoveryPlanner::store_fence`].
     epoch: RecoveryEpoch,
-    /// The highest version of a copy of the catalog, and its node.
-    newest_catalog: (u64, NodeId),
+    /// The highest version of a copy of the catalog.
+    max_catalog_version: u64,
     /// The highest of any node.
     cluster_version: u32,
 }
@@ -179,7 +187,8 @@ async fn fetch_node_state(
 
 impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C> {
     fn new(call_node: C, node_ids: Vec<NodeId>) -> RecoveryPlanner<C> {
-        let (map, known_ids, served_shards, max_ends, fences, epoch, newest_catalog) = Default::default();
+        let (map, known_ids, served_shards, max_ends, fences, epoch, max_catalog_version) =
+            Default::default();
         RecoveryPlanner {
             call_node,
             node_ids,
@@ -189,7 +198,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             max_ends,
             fences,
             epoch,
-            newest_catalog,
+            max_catalog_version,
             cluster_version: 0,
         }
     }
@@ -213,7 +222,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             recovery.fences.iter_fences().for_each(|fence| self.fences.insert_fence(fence.clone()));
             self.epoch = self.epoch.max(recovery.highest_epoch);
             self.cluster_version = self.cluster_version.max(recovery.cluster_version);
-            self.newest_catalog = self.newest_catalog.max((recovery.catalog_version, node_id));
+            self.max_catalog_version = self.max_catalog_version.max(recovery.catalog_version);
             self.known_ids.insert(node_id, map.nodes.iter().map(|node| node.id).collect());
             if self.map.shards.is_empty() {
                 self.map = map.clone();
@@ -292,7 +301,11 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         let mut plan = self.build_plan(&inspections, survivor, mapped)?;
         let order = &mut plan.order;
         if shard_id == ShardId::CONTROLLER {
-            order.catalog_entries = self.fetch_later_entries(replica.catalog_version).await?;
+            let mut pages =
+                paging::split_into_pages(self.fetch_later_entries(replica.catalog_version).await?);
+            order.catalog_entries = pages.next().unwrap_or_default();
+            plan.staged_pages = pages.collect();
+            order.staged_entry_count = plan.staged_pages.iter().map(Vec::len).sum();
         }
         order.last_index = inspections.find_commit_index(replica);
         (order.replica_id, order.last_entry) = (replica.replica_id, replica.last_entry);
@@ -400,6 +413,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             )?,
             missed_splits: Vec::new(),
             catalog_entries: Vec::new(),
+            staged_entry_count: 0,
         };
         let start = mapped.range.start.clone();
         Ok(Box::new(RecoveryPlan {
@@ -407,6 +421,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             start,
             order,
             ranges: Vec::from_iter((mapped.id != ShardId::CONTROLLER).then(|| mapped.range.clone())),
+            staged_pages: Vec::new(),
             old_rows_descriptor: None,
             is_empty: false,
         }))

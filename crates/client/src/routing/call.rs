@@ -158,6 +158,8 @@ pub(super) struct Call {
     pub has_lost_copy: bool,
     /// Whether a node's rejection for overload ends the call with [`Failure::Overloaded`].
     pub is_repeated_by_owner: bool,
+    /// Whether the call fails instead of sending a copy after one that may be executed.
+    pub is_unrepeatable: bool,
     /// Why the latest attempt failed.
     pub last_error: Option<Box<Error>>,
 }
@@ -194,6 +196,7 @@ impl Call {
             token_number: None,
             has_lost_copy: false,
             is_repeated_by_owner: false,
+            is_unrepeatable: false,
             last_error: None,
         }
     }

@@ -54,6 +54,12 @@ impl Router {
         }
     }
 
+    pub fn forbid_repetition(&mut self, key: CallKey) {
+        if let Some(call) = self.calls.get_mut(key) {
+            call.is_unrepeatable = true;
+        }
+    }
+
     /// Ends every call of the client's own with its current attempt.
     pub fn stop_retries(&mut self) {
         while let Some(key) = self.shared_calls.pop_first() {
@@ -167,6 +173,10 @@ impl Router {
         }
         if self.needs_copy(key, peer) {
             let call = &mut self.calls[key];
+            if call.is_unrepeatable && call.is_ambiguous() {
+                let error = build_retry_later("a proxy has not answered".to_owned(), None);
+                return self.finish_call(key, Err(Failure::Error(error)));
+            }
             // The redials of removed nodes keep the budget empty, and only a new map ends them.
             if matches!(call.owner, Owner::MapFetch) && !self.peers.is_suspect(peer) {
                 call.reserve_retry_token(&mut self.core_context.budget);

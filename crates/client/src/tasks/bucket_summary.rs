@@ -140,10 +140,10 @@ fn start_short_call(context: &mut Context, tag: u32, request: CallRequest) {
     context.start_call_with_options(tag, request, Options { timeout, ..context.progress.options });
 }
 
-/// `reply` is from a shard of the bucket of `entry`. Its generation is lower only if a recovery has lost that update.
+/// `reply` is from a shard of the bucket of `entry`. Equal values in a later generation prove nothing: they can be pending
+/// while different ones are published. A shard stores no settings for a bucket that was never updated.
 fn is_confirmed(entry: &CatalogEntry, reply: &Reply) -> bool {
     let Reply::BucketSettings(settings) = reply else { return true };
     let cached = entry.get_settings();
-    settings.generation >= cached.generation
-        && (**settings == BucketSettings::default() || settings.has_same_values(&cached))
+    **settings == cached || (cached.generation == 0 && **settings == BucketSettings::default())
 }

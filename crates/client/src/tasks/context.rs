@@ -107,6 +107,11 @@ impl Context<'_> {
         self.router.return_rejected_request(*self.progress.calls.last().expect("a call has started"));
     }
 
+    /// Makes the latest call fail instead of sending a copy after one that may be executed.
+    pub fn forbid_repetition(&mut self) {
+        self.router.forbid_repetition(*self.progress.calls.last().expect("a call has started"));
+    }
+
     pub fn cancel_calls(&mut self) {
         self.progress.cancel_calls(self.router);
         let own_key = self.key;

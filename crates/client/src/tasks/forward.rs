@@ -29,6 +29,9 @@ pub(super) fn forward_operation(operation: &mut Operation, context: &mut Context
     let options = Options { timeout, attempt_timeout: timeout, ..options };
     let body = RequestBody::Execute(EncodedOperation::new(operation));
     context.start_call_with_options(0, CallRequest::Forwarded(hash_key(operation), body), options);
+    if operation.get_proxy_routing() == ProxyRouting::Unrepeatable {
+        context.forbid_repetition();
+    }
     Ok(None)
 }
 
@@ -73,9 +76,6 @@ fn convert_result(operation: &mut Operation, result: CallResult) -> Result<Outpu
         return answer;
     }
     let cause = match answer {
-        Ok(_) if may_undo_later_change(operation) => {
-            Error::new(ErrorCode::OutcomeUnknown, "another proxy has not answered")
-        }
         Err(error) if !is_valid_for_every_copy(error.code) => error,
         answer => return answer,
     };
@@ -91,11 +91,6 @@ fn convert_failure(operation: &Operation, failure: Failure) -> Error {
         )),
         error => error,
     }
-}
-
-/// These have no request ID, so another copy could take effect again after a success, and after its reversal.
-fn may_undo_later_change(operation: &Operation) -> bool {
-    operation.get_proxy_routing() == ProxyRouting::Unrepeatable
 }
 
 /// Apart from the unknown one, these outcomes are recorded under the request ID.

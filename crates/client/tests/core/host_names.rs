@@ -245,8 +245,21 @@ fn leave_failed_addresses_during_command() {
             harness.submit_with_options(command.clone(), LONG_OPTIONS);
             harness.submit_with_options(build_get(), LONG_OPTIONS);
             harness.advance_time(MAX_FAILOVER_MS);
-            let request_count = harness.requests.iter().filter(|sent| sent.node == next_proxy).count();
-            assert_eq!(request_count, 2, "command={command:?}, is_silent={is_silent}");
+            let list_proxies = |operation: &Operation| {
+                let body = RequestBody::Execute(EncodedOperation::new(operation));
+                Vec::from_iter(
+                    harness.requests.iter().filter(|sent| sent.request.body == body).map(|sent| sent.node),
+                )
+            };
+            let description = format!("command={command:?}, is_silent={is_silent}");
+            assert_eq!(list_proxies(&build_get()).last(), Some(&next_proxy), "{description}");
+            if command == Operation::GetStatus {
+                assert_eq!(list_proxies(&command).last(), Some(&next_proxy), "{description}");
+            } else {
+                // The first proxy may have executed the deletion.
+                assert_eq!(list_proxies(&command), [1], "{description}");
+                assert_eq!(harness.take_error().code, ErrorCode::OutcomeUnknown, "{description}");
+            }
         }
     }
 }

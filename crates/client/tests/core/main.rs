@@ -1,5 +1,6 @@
 //! Scripted tests of `ClientCore`: each test plays the nodes, on virtual time.
 
+mod bucket_updates;
 mod buckets;
 mod congestion;
 mod deletion;

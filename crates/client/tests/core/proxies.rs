@@ -99,6 +99,26 @@ fn send_slow_call_once_and_serve_other_calls_meanwhile() {
 }
 
 #[test]
+fn send_a_call_without_request_id_to_no_second_proxy_after_one_may_have_executed_it() {
+    let hold = CreateGarbageHold { name: "nightly".into(), duration_s: 60, ..Default::default() };
+    let update = Operation::UpdateBucket { bucket: BUCKET.into(), update: Default::default() };
+    for operation in [update, HoldRequest::Create(hold).into()] {
+        for is_reset in [false, true] {
+            let mut harness = connect_proxies(3);
+            harness.submit(operation.clone());
+            harness.answer_next(1, Err(PROXY_REFUSAL));
+            let proxy = harness.wait_for_request().expect("a refused call is repeated").node;
+            harness.silent_nodes.insert(proxy);
+            if is_reset {
+                harness.disconnect_node(proxy);
+            }
+            assert!(harness.wait_for_request().is_none(), "{operation:?} was sent again");
+            assert_eq!(harness.take_error().code, ErrorCode::OutcomeUnknown);
+        }
+    }
+}
+
+#[test]
 fn repeat_all_calls_after_each_connection_reset() {
     let mut harness = connect_proxies(1);
     (0..10).for_each(|_| harness.submit(build_put(None)));

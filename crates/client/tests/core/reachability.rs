@@ -134,6 +134,7 @@ fn get_bucket_without_controller_only_if_shard_confirms_it() {
         let mut harness = Harness::new();
         let mut entry = build_entry(&[1], Some(2));
         entry.current.as_mut().unwrap().is_versioned = true;
+        entry.updates.published = shard_settings.clone().unwrap_or_default();
         harness.submit(Operation::GetBucket { bucket: BUCKET.into() });
         while let Some(sent) = harness.wait_for_request() {
             let result = match sent.request.body {

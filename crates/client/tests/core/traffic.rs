@@ -290,7 +290,10 @@ fn fetch_a_page_of_the_catalog_after_the_second_bucket() {
     harness.answer(&lookup, Ok(Reply::CachedBucket(Some(build_named_entry("videos").into()))));
     harness.answer_next(1, NOT_FOUND);
     let prefetch = harness.take_any_request();
-    assert_eq!(prefetch.request.body, RequestBody::ListCachedBuckets { start_after: String::new() });
+    assert_eq!(
+        prefetch.request.body,
+        RequestBody::ListCachedBuckets { start_after: String::new(), after_version: 0 }
+    );
     harness.answer(&prefetch, Ok(Reply::CachedBuckets(vec![build_named_entry("music")])));
     harness.submit(Operation::GetObject { bucket: "music".into(), key: KEY.into() });
     assert_eq!(harness.take_request(1).get_bucket_id(), 5);

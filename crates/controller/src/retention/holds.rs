@@ -41,7 +41,7 @@ pub(crate) struct StoredHold {
 
 impl StoredHold {
     fn new(hold_id: u64, request: CreateGarbageHold, state: HoldState, created_at: Timestamp) -> StoredHold {
-        let CreateGarbageHold { name, duration_s, buckets, kind } = request;
+        let CreateGarbageHold { name, duration_s, buckets, kind, .. } = request;
         let (deadline_ms, expires_at) =
             if kind == HoldKind::Restore { (u64::MAX, NO_EXPIRY) } else { (0, created_at) };
         let hold = GarbageHold { hold_id, name, buckets, state, duration_s, created_at, expires_at };
@@ -162,6 +162,12 @@ impl ControlMachine {
                 None => HoldResponse::Hold(stored.describe_hold(state.time_ms)),
             });
         }
+        let named = holds.values().filter(|stored| stored.hold.name == request.name);
+        let max_ended_id =
+            named.map(|stored| stored.hold.hold_id).fold(self.retention.max_removed_id, u64::max);
+        if request.min_hold_id.is_some_and(|min_hold_id| min_hold_id <= max_ended_id) {
+            return Ok(HoldResponse::NextHoldId(state.version + 1));
+        }
         let mut layouts = Vec::new();
         for name in &request.buckets {
             let Some(bucket) = self.catalog.get_entry(name).current else {
@@ -248,6 +254,7 @@ impl ControlMachine {
 
     fn remove_hold(&mut self, hold_id: u64) {
         self.retention.holds.remove(&hold_id);
+        self.retention.max_removed_id = self.retention.max_removed_id.max(hold_id);
         self.open_batch().delete_row(&rows::encode_hold_key(hold_id));
     }
 
@@ -269,6 +276,7 @@ impl ControlMachine {
         let request = CreateGarbageHold { name, duration_s: MAX_HOLD_DURATION_S, ..Default::default() };
         let stored = StoredHold::new(hold_id, request, HoldState::Recovery, context.get_timestamp());
         self.retention.holds.insert(hold_id, stored);
+        self.retention.max_removed_id = hold_id;
         for hold_id in self.retention.find_hold_ids(|stored| stored.hold.state != HoldState::Released) {
             self.extend_hold(context, hold_id, None);
         }

@@ -39,6 +39,8 @@ pub(crate) struct Retention {
     pub state: RetentionState,
     /// By hold ID.
     holds: BTreeMap<u64, StoredHold>,
+    /// No hold that was removed or lost has a higher ID.
+    max_removed_id: u64,
     /// Of the controller's descriptor.
     era: u64,
     /// The instant up to which `state.time_ms` is counted.
@@ -50,6 +52,7 @@ pub(crate) struct Retention {
 impl Retention {
     pub fn load_rows(&mut self, state: RetentionState, holds: Vec<StoredHold>) {
         self.written_time_ms = state.time_ms;
+        self.max_removed_id = state.version;
         self.state = state;
         self.holds = holds.into_iter().map(|stored| (stored.hold.hold_id, stored)).collect();
     }

@@ -140,3 +140,51 @@ fn finish_deletion_that_recovered_catalog_has_decided() {
     assert_eq!(entry.current, None);
     assert_eq!(entry.deleted[0].max_version_counter, VERSION_COUNTER);
 }
+
+/// Returns the pending settings of a new bucket that has the largest rules.
+fn create_bucket_with_rules(controller: &mut Controller, name: &str) -> (BucketId, BucketSettings) {
+    let rule = LifecycleRule { prefix: "p".repeat(80), expire_after_s: Some(60), ..Default::default() };
+    let update = BucketUpdate { lifecycle_rules: Some(vec![rule; 100].into()), ..Default::default() };
+    let bucket_id = controller.create_bucket(name, 1);
+    let entry = controller.fetch_entry(BeginBucketUpdate {
+        name: name.into(),
+        bucket_id,
+        last_generation: 0,
+        update,
+    });
+    (bucket_id, entry.updates.pending.unwrap())
+}
+
+#[test]
+fn count_lifecycle_rules_toward_the_size_of_a_catalog_page() {
+    const BUCKET_COUNT: usize = 500;
+    let mut controller = Controller::new(3);
+    (0..BUCKET_COUNT)
+        .for_each(|index| _ = create_bucket_with_rules(&mut controller, &format!("bucket-{index}")));
+    let (mut entry_count, mut after_version) = (0, 0);
+    loop {
+        let response = controller.execute_request(SyncCatalog(CatalogSync { number: 1, after_version }));
+        let Ok(ControlResponse::Changes(changes)) = response else { panic!("response is {response:?}") };
+        assert!(codec::encode_message(&changes).len() < 2 << 20);
+        entry_count += changes.entries.len();
+        if changes.is_last_page {
+            break;
+        }
+        after_version = changes.entries.last().unwrap().version;
+    }
+    assert_eq!(entry_count, BUCKET_COUNT);
+}
+
+#[test]
+fn pause_published_and_pending_rules_at_a_recovery() {
+    let mut controller = Controller::new(3);
+    let (bucket_id, mut published) = create_bucket_with_rules(&mut controller, NAME);
+    controller.fetch_entry(FinishBucketUpdate { name: NAME.into(), bucket_id, settings: published.clone() });
+    let begun = controller.fetch_entry(build_begin(NAME, bucket_id, published.generation, true));
+    let mut pending = begun.updates.pending.unwrap();
+    recover_controller(&mut controller, RecoveryEpoch(3));
+    for rule in published.lifecycle_rules.iter_mut().chain(&mut pending.lifecycle_rules) {
+        rule.is_paused = true;
+    }
+    assert_eq!(read_entry(&mut controller).updates, UpdateState { published, pending: Some(pending) });
+}

@@ -63,7 +63,7 @@ fn check_catalog_for_recovered_shard(cluster_version: u32) {
     let expected = Reconciliation {
         position: recovered.range.start,
         shard_era: 1,
-        epoch: (cluster_version == WIRE_VERSION).then_some(RecoveryEpoch(0)),
+        epoch: Feature::RecoveryEpochs.is_enabled(cluster_version).then_some(RecoveryEpoch(0)),
         catalog: CatalogSummary {
             era: 0,
             last_bucket_id: fenced_id,

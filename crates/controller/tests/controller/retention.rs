@@ -197,7 +197,7 @@ fn keep_a_bucket_that_is_deleted_during_a_backup_and_never_expire_the_hold_of_a_
     controller.run_deletion("earlier", buckets[0].1, true);
     for (name, kind) in [("backup", HoldKind::Backup), ("restore", HoldKind::Restore)] {
         let request =
-            CreateGarbageHold { name: name.into(), duration_s: DURATION_S, buckets: Vec::new(), kind };
+            CreateGarbageHold { name: name.into(), duration_s: DURATION_S, kind, ..Default::default() };
         controller.call_holds(HoldRequest::Create(request));
     }
     controller.run_deletion("later", buckets[1].1, true);
@@ -220,4 +220,33 @@ fn keep_a_bucket_that_is_deleted_during_a_backup_and_never_expire_the_hold_of_a_
     };
     assert_eq!(Vec::from_iter(listing.holds.iter().map(|hold| &hold.name)), ["restore"]);
     assert_eq!(purge_buckets(&mut controller), [true, true]);
+}
+
+#[test]
+fn create_no_hold_again_for_a_copy_that_arrives_after_its_end() {
+    let mut controller = Controller::new(NODE_COUNT);
+    let create_hold = |controller: &mut Controller, min_hold_id| {
+        let (name, min_hold_id) = ("nightly".into(), Some(min_hold_id));
+        let request = CreateGarbageHold { name, duration_s: DURATION_S, min_hold_id, ..Default::default() };
+        controller.call_holds(HoldRequest::Create(request))
+    };
+    let HoldResponse::NextHoldId(min_hold_id) = create_hold(&mut controller, 0) else {
+        panic!("expected an ID")
+    };
+    let HoldResponse::Hold(hold) = create_hold(&mut controller, min_hold_id) else {
+        panic!("expected a hold")
+    };
+    assert_eq!(create_hold(&mut controller, min_hold_id), HoldResponse::Hold(hold.clone()));
+    controller.call_holds(HoldRequest::Release { hold_id: hold.hold_id, is_recorded: false });
+    assert!(matches!(create_hold(&mut controller, min_hold_id), HoldResponse::NextHoldId(_)));
+
+    controller.now.wall_ms += 2000 * DURATION_S;
+    controller.run_ticks(2 * DURATION_S as usize);
+    assert_eq!(controller.list_hold_states(), []);
+    assert!(matches!(create_hold(&mut controller, min_hold_id), HoldResponse::NextHoldId(_)));
+    controller.change_leader(NODE_COUNT);
+    let HoldResponse::NextHoldId(next_id) = create_hold(&mut controller, min_hold_id) else {
+        panic!("expected an ID")
+    };
+    assert!(matches!(create_hold(&mut controller, next_id), HoldResponse::Hold(_)));
 }

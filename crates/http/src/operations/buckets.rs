@@ -53,7 +53,7 @@ define_request! {
         lifecycle_rules: Option<LifecycleRules>,
         quota: Option<Quota>,
     } => {
-        let update = BucketUpdate { versioning, change_retention_s, lifecycle_rules, quota };
+        let update = BucketUpdate { versioning, change_retention_s, lifecycle_rules, quota, quota_limit: None };
         Operation::UpdateBucket { bucket, update }
     }
 }

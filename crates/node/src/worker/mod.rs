@@ -121,6 +121,7 @@ pub struct Worker {
     migrations: Migrations,
     readiness: Readiness,
     recovery: recovery_fence::WorkerRecovery,
+    staged_catalog: quorum_recovery::StagedCatalog,
 }
 
 impl Worker {
@@ -152,6 +153,7 @@ impl Worker {
             migrations: Migrations::default(),
             readiness: Readiness::default(),
             recovery: Default::default(),
+            staged_catalog: Default::default(),
             requests: RequestQueue::new(node.settings.round_cost),
             effect_buffer: EffectBuffer::new(node.settings.slow_request_threshold, &node.settings.memory),
             node,

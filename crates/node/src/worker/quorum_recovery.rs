@@ -1,6 +1,10 @@
 //! Executes an operator's order to recover a shard from this node's replica.
 
-use zonemeta_protocol::{OldRowsOrder, Position, RecoveryOrder, Rejection, Reply, ShardId};
+use std::collections::BTreeMap;
+
+use zonemeta_protocol::{
+    CatalogEntry, OldRowsOrder, Position, RecoveryEpoch, RecoveryOrder, Rejection, Reply, ShardId,
+};
 use zonemeta_replication::{ChildReplica, Replica, ReplicaContext};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
@@ -9,6 +13,19 @@ use crate::effect::{JobResult, catch_damage};
 use crate::{Effect, Job};
 
 pub(super) const RETRY_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 100 };
+
+/// The entries of the catalog that do not fit in the order of `epoch`, by name.
+#[derive(Default)]
+pub(super) struct StagedCatalog {
+    epoch: RecoveryEpoch,
+    entries: BTreeMap<String, CatalogEntry>,
+}
+
+impl StagedCatalog {
+    fn count_entries(&self, epoch: RecoveryEpoch) -> usize {
+        if epoch == self.epoch { self.entries.len() } else { 0 }
+    }
+}
 
 /// Returns the rows that the children of `order.missed_splits` inherit besides those of their ranges.
 fn build_added_rows(
@@ -54,6 +71,24 @@ impl Worker {
         self.context.claims.has_old_rows()
     }
 
+    pub(super) fn stage_catalog_entries(
+        &mut self,
+        epoch: RecoveryEpoch,
+        entries: Vec<CatalogEntry>,
+    ) -> Result<Reply, Rejection> {
+        let Some(shard) = self.shards.get(&ShardId::CONTROLLER) else {
+            return Err(Rejection::InvalidArgument("this node has no replica of the controller".into()));
+        };
+        // A late copy must neither replace the entries of a later command, nor stay in memory after the recovery.
+        Replica::check_fence(&self.context, shard.replica.get_descriptor(), epoch)
+            .map_err(Rejection::InvalidArgument)?;
+        if self.staged_catalog.epoch != epoch {
+            self.staged_catalog = StagedCatalog { epoch, entries: BTreeMap::new() };
+        }
+        self.staged_catalog.entries.extend(entries.into_iter().map(|entry| (entry.name.clone(), entry)));
+        Ok(Reply::Done)
+    }
+
     /// The shard's claim stays, so no message creates a replica until the recovered one starts.
     pub(super) fn recover_replica(
         &mut self,
@@ -80,7 +115,9 @@ impl Worker {
         let mut added_rows = build_added_rows(&self.context, replica, order)?;
         let state = replica.get_machine_state();
         let machine_state = if order.shard_id == ShardId::CONTROLLER {
-            zonemeta_controller::write_later_entries(state, &order.catalog_entries, &mut added_rows);
+            let staged = std::mem::take(&mut self.staged_catalog).entries;
+            let entries = staged.values().take(order.staged_entry_count).chain(&order.catalog_entries);
+            zonemeta_controller::write_later_entries(state, entries, &mut added_rows);
             zonemeta_controller::recover_machine_state(state, order.epoch)?.into()
         } else {
             recover_object_state(&self.context, state)?
@@ -161,6 +198,13 @@ impl Worker {
             let message = format!("shard_id is {}; this node has no replica of it", order.shard_id);
             return Err(Rejection::InvalidArgument(message));
         };
+        let staged_count = self.staged_catalog.count_entries(order.epoch);
+        if order.shard_id == ShardId::CONTROLLER && staged_count != order.staged_entry_count {
+            return Err(Rejection::InvalidArgument(format!(
+                "staged_entry_count is {}, and the node has {staged_count} staged entries; repeat the command",
+                order.staged_entry_count
+            )));
+        }
         // A node that has just started does not know yet which peers are live.
         if !self.context.view.is_started || shard.replica.has_unsynced_writes() {
             return Err(RETRY_REJECTION);

@@ -37,6 +37,7 @@ impl Worker {
             RequestBody::RecoverReplica(order) | RequestBody::RecoverReplicaWithDeletions(order, _) => {
                 Some(order.shard_id)
             }
+            RequestBody::StageCatalogEntries { .. } => Some(zonemeta_protocol::ShardId::CONTROLLER),
             RequestBody::RecoverOldRows(order) => Some(order.descriptor.id),
             _ => None,
         };
@@ -111,6 +112,7 @@ impl Worker {
             RequestBody::AnnounceNodes(nodes) => {
                 self.run_routed_duty(|duties, worker| duties.discovery.insert_announced_nodes(worker, nodes))
             }
+            RequestBody::StageCatalogEntries { epoch, entries } => self.stage_catalog_entries(epoch, entries),
             RequestBody::RecoverOldRows(order) => self.recover_old_rows(&order)?,
             RequestBody::ExchangeRegistry(registry) => {
                 self.run_routed_duty(|duties, worker| duties.discovery.exchange_registry(worker, registry))
@@ -135,9 +137,10 @@ impl Worker {
                     self.run_routed_duty(|duties, _| duties.catalog.get_cache().get_entry(&name).cloned());
                 Ok(Reply::CachedBucket(entry.map(Box::new)))
             }
-            RequestBody::ListCachedBuckets { start_after } => {
+            RequestBody::ListCachedBuckets { start_after, after_version } => {
                 let entries = self.run_routed_duty(|duties, _| {
-                    collect_page(duties.catalog.get_cache().iter_entries(&start_after))
+                    let entries = duties.catalog.get_cache().iter_entries(&start_after);
+                    collect_page(entries.filter(|entry| entry.version > after_version))
                 });
                 Ok(Reply::CachedBuckets(entries))
             }

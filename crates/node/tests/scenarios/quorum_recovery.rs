@@ -87,6 +87,7 @@ fn build_order_of_epoch(
         epoch,
         missed_splits: Vec::new(),
         catalog_entries: Vec::new(),
+        staged_entry_count: 0,
     }
 }
 

@@ -41,7 +41,10 @@ fn run_recovery(
         let fence = planner.build_fence(&inventory, &decisions, command_id)?.ok_or("no shard is planned")?;
         let (_, decision) = planner.store_fence(&fence, decisions, &[SHARD]).await?.remove(0);
         let RecoveryDecision::Recover(plan) = decision? else { panic!("the stopped shard has no plan") };
-        call_node(plan.survivor, plan.build_order_request()).await.map(drop).map_err(|error| error.message)
+        for body in plan.build_requests() {
+            call_node(plan.survivor, body).await.map_err(|error| error.message)?;
+        }
+        Ok(())
     });
     let Poll::Ready(result) = procedure.poll(&mut Context::from_waker(Waker::noop())) else { unreachable!() };
     result

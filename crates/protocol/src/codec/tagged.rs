@@ -52,6 +52,13 @@ pub fn encode_message_into<T: Serialize + ?Sized>(message: &T, buffer: &mut Vec<
     }
 }
 
+/// Returns the size of `value` within a tagged message.
+pub fn measure_tagged_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
+    let mut buffer = Vec::with_capacity(1024);
+    encode_tagged_into(value, &mut buffer);
+    buffer.len()
+}
+
 /// Decodes a message in either encoding.
 #[inline]
 pub fn decode_message<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {

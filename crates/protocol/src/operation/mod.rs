@@ -157,7 +157,8 @@ define_operation_table! {
         Memory::CONTENT_PAGE, validate_page_size("max_entries", request.max_entries);
     AcknowledgeGarbage { bucket, garbage_ids } => "acknowledge_garbage", Write, Any, Bucket(bucket),
         garbage::estimate_acknowledgement_memory(garbage_ids), garbage::validate_ids(garbage_ids);
-    GarbageHold(request) => request.get_name(), request.get_access(), Any, Cluster,
+    GarbageHold(request) => request.get_name(), request.get_access(),
+        if matches!(**request, HoldRequest::Create(_)) { Unrepeatable } else { Any }, Cluster,
         request.estimate_memory(), request.validate();
 
     CreateBucket { bucket, stripe_count, options } => "create_bucket", Administer, Unrepeatable, Bucket(bucket),

@@ -57,7 +57,7 @@ pub enum ProxyRouting {
     /// With a hash of its bucket and key, which stands for the shard that the client does not know.
     ByKey,
     Any,
-    /// It has no request ID, so a second copy could take effect after a success, and after the reversal of that.
+    /// It has no request ID, so it is not sent again once a proxy may have executed it.
     Unrepeatable,
     /// Part of an operator's command, which a proxy serves even while it is not ready.
     Command,

@@ -132,8 +132,10 @@ impl World {
     fn execute_decision(&mut self, client: usize, decision: RecoveryDecision) -> Result<(), String> {
         let RecoveryDecision::Recover(plan) = decision else { return Ok(()) };
         tracing::info!("ordering {:?}", plan.order);
-        if self.call_node(client, plan.survivor, plan.build_order_request())?.is_err() {
-            return Ok(());
+        for body in plan.build_requests() {
+            if self.call_node(client, plan.survivor, body)?.is_err() {
+                return Ok(());
+            }
         }
         self.activity.add_count("recoveries_from_old_rows", (plan.order.replica_id == 0).into());
         let is_controller = plan.order.shard_id == ShardId::CONTROLLER;

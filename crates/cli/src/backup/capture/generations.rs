@@ -107,6 +107,7 @@ impl BackupJob {
                 duration_s,
                 buckets: Vec::new(),
                 kind: HoldKind::Backup,
+                min_hold_id: None,
             };
             match request_hold(self.timeout, async || self.client.create_garbage_hold(request.clone()).await)
                 .await

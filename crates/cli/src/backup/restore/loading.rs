@@ -117,8 +117,13 @@ impl RestoreJob<'_> {
             self.identity.backup_id,
             buckets.first().map_or("all", |name| name)
         );
-        let request =
-            CreateGarbageHold { name, duration_s: MAX_HOLD_DURATION_S, buckets, kind: HoldKind::Restore };
+        let request = CreateGarbageHold {
+            name,
+            duration_s: MAX_HOLD_DURATION_S,
+            buckets,
+            kind: HoldKind::Restore,
+            min_hold_id: None,
+        };
         repeat_request(self.timeout, async || self.client.create_garbage_hold(request.clone()).await)
             .await
             .map(drop)

@@ -67,7 +67,10 @@ impl CatalogCopy {
     }
 
     pub fn request_page(&mut self, worker: &mut WorkerHandle, node_id: NodeId) {
-        let body = Box::new(RequestBody::ListCachedBuckets { start_after: self.peer_cursor.clone() });
+        let body = Box::new(RequestBody::ListCachedBuckets {
+            start_after: self.peer_cursor.clone(),
+            after_version: 0,
+        });
         worker.run_operation(Operation::CallNode { node_id, body });
     }
 

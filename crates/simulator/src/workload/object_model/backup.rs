@@ -74,6 +74,7 @@ impl BackupWorkload {
                 duration_s: 86_400,
                 buckets: Vec::new(),
                 kind: HoldKind::Backup,
+                min_hold_id: None,
             };
             return (step == 0).then(|| HoldRequest::Create(request).into());
         };
