@@ -197,3 +197,21 @@ def test_wait_for_silent_nodes_no_longer_than_the_timeout(monkeypatch, timeout_s
         with pytest.raises(zonemeta.OutcomeUnknown):
             call()
         assert sum(delays_s) <= timeout_s + 1e-9
+
+
+def test_report_an_unknown_outcome_for_a_write_in_its_backoff_at_the_close(node, monkeypatch):
+    clock = types.SimpleNamespace(sleep=lambda _: node.client.close(), monotonic=time.monotonic)
+    monkeypatch.setattr(zonemeta.retry, "time", clock)
+    node.responses = [{"results": [WRITTEN, build_error("outcome_unknown")]}]
+    written, error = node.client.batch_delete_objects([zonemeta.Delete("photos", key) for key in "ab"])
+    assert written.version == 1
+    assert (error.code, error.request_id) == ("outcome_unknown", node.bodies[0]["requests"][1]["request_id"])
+
+
+def test_repeat_the_arguments_as_they_were_at_the_call(node, monkeypatch):
+    locations, metadata = [zonemeta.Location(4, "a1")], {"owner": "alice"}
+    clock = types.SimpleNamespace(sleep=lambda _: (locations.clear(), metadata.clear()), monotonic=time.monotonic)
+    monkeypatch.setattr(zonemeta.retry, "time", clock)
+    node.responses = [build_error("retry_later"), WRITTEN]
+    node.client.put_object("photos", "key", size=1, checksum="00", locations=locations, metadata=metadata)
+    assert all((body["metadata"], len(body["locations"])) == ({"owner": "alice"}, 1) for body in node.bodies)

@@ -71,8 +71,8 @@ class AsyncClient(BaseClient):
         try:
             if not (has_permit and schedule.update_remaining_time()):
                 message = f"the call has waited too long for one of max_call_count, {self._max_call_count}"
-                schedule.record_results([build_error("retry_later", message) for _ in call.requests])
-            elif call.requests:
+                schedule.record_results([build_error("retry_later", message) for _ in schedule.unfinished])
+            elif schedule.unfinished:
                 await self._repeat_attempts(call, schedule)
         finally:
             if has_permit:
@@ -92,7 +92,12 @@ class AsyncClient(BaseClient):
         if call.operation in STREAMED_OPERATIONS:
             return [await self._streams.send_request(call.operation, requests[0].body, remaining_s)]
         loop = asyncio.get_running_loop()
-        return await loop.run_in_executor(self._executor, self._send_http_attempt, call, requests, remaining_s)
+        try:
+            attempt = loop.run_in_executor(self._executor, self._send_http_attempt, call, requests, remaining_s)
+        except RuntimeError as error:
+            # If only the start of a thread has failed, another thread executes the queued attempt.
+            return [build_error("outcome_unknown", f"cannot start the attempt: {error}") for _ in requests]
+        return await attempt
 
     async def _iterate_listing(self, listing: Listing[T]) -> AsyncIterator[T]:
         call: Call[Any] | None = listing.first_call

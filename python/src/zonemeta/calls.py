@@ -103,8 +103,10 @@ def generate_request_id(bucket: str, key: str) -> str:
 def build_write_request(body: dict[str, Any]) -> Request:
     if body.get("request_id") is None:
         body["request_id"] = generate_request_id(body["bucket"], body["key"])
+    request = Request(body, is_write=True)
     # A node rejects a field that its release lacks, even a null one.
-    return Request({name: value for name, value in body.items() if value is not None}, is_write=True)
+    request.body = {name: value for name, value in request.body.items() if value is not None}
+    return request
 
 
 def convert_body(result: Any, result_type: type[T]) -> T | Error:
@@ -139,8 +141,11 @@ def build_batch(operation: str, requests: list[Request], result_type: type[T]) -
 
 
 def build_listing(operation: str, page_type: type[PageType], /, **body: Any) -> Listing[PageType]:
+    first_call = build_read(operation, page_type, **body)
+    body = first_call.requests[0].body
+
     def build_next_call(page: PageType) -> Call[PageType] | None:
         token = page.next_continuation_token
         return None if token is None else build_read(operation, page_type, **{**body, "continuation_token": token})
 
-    return Listing(build_read(operation, page_type, **body), build_next_call)
+    return Listing(first_call, build_next_call)

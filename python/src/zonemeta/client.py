@@ -30,6 +30,11 @@ STREAMED_OPERATIONS: dict[type, tuple[str, type]] = {
 T = TypeVar("T")
 
 
+def build_streamed_request(item: msgspec.Struct) -> tuple[Request, type]:
+    body = msgspec.structs.asdict(item)
+    return Request(body, is_write=False) if isinstance(item, types.Get) else build_write_request(body), type(item)
+
+
 class Client(BaseClient):
     """Safe across threads and forks.
 
@@ -72,12 +77,15 @@ class Client(BaseClient):
         """
         from zonemeta.grpc_transport import GrpcTransport
 
+        self._transport.check_open()
         transport = self._grpc_transport = self._grpc_transport or GrpcTransport(*self._grpc_arguments)
-        iterator = iter(requests)
+        # The iterable may change a request after it has yielded it.
+        iterator = map(build_streamed_request, requests)
         while group := list(itertools.islice(iterator, REQUESTS_PER_STREAM)):
             yield from self._execute_stream(transport, group)
 
     def _execute_call(self, call: Call[T]) -> T:
+        self._transport.check_open()
         repeat_requests(call.requests, functools.partial(self._send_http_attempt, call), self._timeout_s + call.wait_s)
         return call.get_result()
 
@@ -88,12 +96,9 @@ class Client(BaseClient):
             call = listing.build_next_call(page)
             yield from listing.get_items(page)
 
-    def _execute_stream(self, transport: "GrpcTransport", group: Sequence[msgspec.Struct]) -> Iterator[Any]:
-        requests, operations = [], {}
-        for item in group:
-            body = msgspec.structs.asdict(item)
-            requests.append(Request(body, is_write=False) if isinstance(item, types.Get) else build_write_request(body))
-            operations[id(requests[-1])] = STREAMED_OPERATIONS[type(item)]
+    def _execute_stream(self, transport: "GrpcTransport", group: Sequence[tuple[Request, type]]) -> Iterator[Any]:
+        requests = [request for request, _ in group]
+        operations = {id(request): STREAMED_OPERATIONS[request_type] for request, request_type in group}
 
         def send_attempt(unfinished: Sequence[Request], remaining_s: float) -> list[Any]:
             calls = [(operations[id(request)][0], request.body) for request in unfinished]

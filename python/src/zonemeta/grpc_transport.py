@@ -53,14 +53,15 @@ class GrpcTransport:
     def send_requests(self, calls: Sequence[tuple[str, Mapping[str, Any]]], timeout_s: float) -> list[Any]:
         """Takes operation names and bodies. Returns a body or an `Error` for each."""
         if self._is_closed:
-            raise ValueError("the client is closed")
+            return [build_error("invalid_argument", "the client is closed") for _ in calls]
         sent_at, timeout_s = time.monotonic(), min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
         peer, deadline = self._selector.select_peer(sent_at), sent_at + timeout_s
         results: dict[int, Any] = {}
         try:
             channel = self._get_channel(peer, timeout_s)
             self._codec = self._codec or fetch_codec(channel, deadline - time.monotonic())
-        except (OSError, grpc.RpcError, *DECODE_ERRORS) as error:
+        # A channel that another thread has closed raises ValueError.
+        except (OSError, ValueError, grpc.RpcError, *DECODE_ERRORS) as error:
             failure = build_error("retry_later", f"cannot fetch StreamCalls from {peer}: {error}")
         else:
             failure = self._run_stream(peer, channel, self._codec, calls, deadline - time.monotonic(), results)
@@ -106,8 +107,12 @@ class GrpcTransport:
                 results[call_id] = message
             else:
                 messages.append(message)
-        method: Any = channel.stream_stream(METHOD_PATH)
-        stream, reason = method(iter(messages), timeout=timeout_s + self._response_margin_s), "the stream has ended"
+        try:
+            method: Any = channel.stream_stream(METHOD_PATH)
+            stream = method(iter(messages), timeout=timeout_s + self._response_margin_s)
+        except ValueError as error:
+            return build_error("retry_later", f"cannot send to {peer}: {error}")
+        reason = "the stream has ended"
         try:
             for response in map(codec.parse_response, stream):
                 results[response.call_id] = decode_result(response, *calls[response.call_id])

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from zonemeta.arguments import check_write_fields, copy_fields
 from zonemeta.errors import Error, OutcomeUnknown, RetryLater, build_error
 
 FIRST_BACKOFF_S = 0.02
@@ -16,12 +17,22 @@ RECORDED_CODES = ("precondition_failed", "request_aborted", "no_such_upload", "i
 
 @dataclass
 class Request:
+    """Has its own copy of `body`. With an invalid one, it has its `result` from the start, and is never sent."""
+
     body: dict[str, Any]
     is_write: bool
     is_idempotent: bool = False
     result: Any = None
     # Whether an attempt may have been executed without its response arriving.
     is_ambiguous: bool = False
+
+    def __post_init__(self) -> None:
+        try:
+            self.body = copy_fields(self.body)
+            if self.is_write:
+                check_write_fields(self.body)
+        except TypeError as error:
+            self.result = build_error("invalid_argument", str(error))
 
     def is_repeatable(self) -> bool:
         return not self.is_write or self.is_idempotent or "request_id" in self.body
@@ -45,7 +56,8 @@ class RetrySchedule:
     """The attempts of one call. Its user sends `unfinished`, and sleeps."""
 
     def __init__(self, requests: Sequence[Request], timeout_s: float) -> None:
-        self.unfinished, self.remaining_s = requests, timeout_s
+        self.unfinished = [request for request in requests if request.result is None]
+        self.remaining_s = timeout_s
         self._deadline = time.monotonic() + timeout_s
         self._backoff_s = FIRST_BACKOFF_S
 

@@ -50,6 +50,10 @@ class Transport:
         self._pools: dict[Peer, ConnectionPool] = {}
         self._is_closed = False
 
+    def check_open(self) -> None:
+        if self._is_closed:
+            raise ValueError("the client is closed")
+
     def close(self) -> None:
         self._is_closed = True
         self._close_unused_pools()
@@ -59,7 +63,7 @@ class Transport:
     ) -> Any:
         """Returns the result of `decode_response`. A lost or invalid response is `outcome_unknown`."""
         if self._is_closed:
-            raise ValueError("the client is closed")
+            return build_error("invalid_argument", "the client is closed")
         sent_at, has_response = time.monotonic(), False
         peer = self._selector.select_peer(sent_at)
         timeout_s = min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
