@@ -2,7 +2,7 @@
 
 The entry node has since been [replaced](../application-retries.md), and the tests named here now use application retries.
 
-**Found by** an independent model-run review of [the fix for larger clusters](immediate-retries-collapse.md#larger-clusters). **Open.**
+**Found by** an independent model-run review of [the fix for larger clusters](immediate-retries-collapse.md#larger-clusters). [Fixed](#starved-keys-lost-their-priority) for the default retry policy.
 
 **Symptom.** `congestion-immediate.toml`, with zone 0 cut off from the other nodes, but not from the clients, 4 s into the surge of 15 s. On a busy machine:
 
@@ -66,4 +66,28 @@ To look for a regression, 12 runs of that build and 12 of `f71aeb85` ran eight a
 | `f71aeb85` | 2.8, 3.5, 4.3, 4.4, 6.1, 6.4, 8.4, 9.2 | 4 |
 | `44a20555` | 3.4, 4.3, 5.2, 5.3, 7.4, 7.7, 8.2, 8.6 | 4 |
 
-They show no difference, and little margin. We attribute the last column to the machine, but did not confirm that. The test is unchanged, and the cause is not fixed.
+They show no difference, and little margin. We attribute the last column to the machine, but did not confirm that.
+
+## Starved keys lost their priority
+
+The test failed a second full run, at 10.92 s. On three cores beside builds, with `--proxies 3`, release 0.4.0 took 4.4 and 12.8 s.
+
+**Wrong guess.** We expected the probing clients' windows to be too small. In a trace of the 12.8 s run they passed 12 to 16 calls per second for 48 shards, so a fair order needs under 4 s.
+
+**Cause.** The order was not fair. `RejectionHistory` forgot a key after three admitted calls without a success, and an application's immediate retries can spend those on one brief overload of a proxy.
+Admitted calls that timed out also counted as a gap between rejections. Either way, the key needed 2 s to count as starved again, and then joined the end of the queue, while no other call was admitted.
+The window also fell by half in single rounds, because a long delay regained its extra weight whenever the starved calls were fewer than four times the window.
+
+**Fix.** A key stays starved until a call succeeds. From the second admission on, each one halves its age, so an unavailable shard cannot keep the front of the queue. Long delays have no extra weight while starved calls wait.
+
+| Client | Every shard writable after, in seconds | Longest outage of each run, which may start before the partition |
+|---|---|---|
+| 0.4.0 | 4.4, 12.8 | 9.3, 13.0 |
+| Keys stay starved | 2.1, 4.5, 5.6, 8.5 | 6.5, 9.1, 9.3, 10.4 |
+| And no extra weight: chosen | 2.3, 2.9, 3.2, 5.0, 6.9 | 7.5, 7.5, 8.2, 9.1, 9.2 |
+| And full priority from six starved calls, whatever the window | 3.3, 4.2, 4.5, 4.7 | 6.7, 6.9, 7.5, 8.3 |
+
+All ran on those three cores, and not alternately with 0.4.0. The last variant was not kept: six clients of 600 nodes then lose a quarter of their throughput in `keep_throughput_under_overload_and_recover_after_it`.
+Most of the longest outages now include the surge's first three to four seconds, in which every window overshoots and then pauses.
+
+**Tests.** The three in `crates/client/src/flow/starvation.rs`. `test_partition_during_surge_leaves_every_shard_writable_within_ten_seconds` is unchanged.

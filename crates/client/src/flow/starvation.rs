@@ -8,10 +8,8 @@ use zonemeta_protocol::MonotonicTime;
 use super::delay::{DelayEstimator, EMPTY_QUEUE_DELAY, TARGET_DELAY};
 use crate::keys::RouteKey;
 
-/// Calls are *starved* once they have been rejected for longer than this, with no such gap between two rejections.
+/// Calls are *starved* once they have been rejected for longer than this, with no such gap between two calls.
 const STARVATION_TIME: Duration = Duration::from_secs(2);
-/// A key loses its priority after this many admitted calls without a success, because its shard may be unavailable.
-const MAX_ADMISSION_COUNT: u8 = 3;
 /// Bounds the memory of a proxy's client, whose rejected keys may never recur.
 const MAX_KEY_COUNT: usize = 14_000;
 /// A window passes about this many calls per second for each unit of its size. Only further starved calls raise its priority.
@@ -30,11 +28,20 @@ const INCREASE_PER_WAITER: f64 = 1.0 / 16.0;
 pub(crate) type StarvationKey = (RouteKey, u32);
 
 struct Rejections {
+    /// Orders the starved calls. It is the time of the first rejection, until admitted calls fail.
     first_at: MonotonicTime,
     /// The first rejection after the latest gap of [`STARVATION_TIME`].
     series_started_at: MonotonicTime,
     latest_at: MonotonicTime,
-    admission_count: u8,
+    has_admission: bool,
+}
+
+impl Rejections {
+    fn record_call(&mut self, now: MonotonicTime) {
+        if now - std::mem::replace(&mut self.latest_at, now) > STARVATION_TIME {
+            self.series_started_at = now;
+        }
+    }
 }
 
 /// The rejections since each key's latest success. It holds times, not counts, so repeating a call gains nothing.
@@ -47,18 +54,17 @@ impl RejectionHistory {
             self.0.clear();
         }
         let initial =
-            Rejections { first_at: now, series_started_at: now, latest_at: now, admission_count: 0 };
-        let rejections = self.0.entry(key).or_insert(initial);
-        if now - std::mem::replace(&mut rejections.latest_at, now) > STARVATION_TIME {
-            rejections.series_started_at = now;
-        }
+            Rejections { first_at: now, series_started_at: now, latest_at: now, has_admission: false };
+        self.0.entry(key).or_insert(initial).record_call(now);
     }
 
-    pub fn record_admission(&mut self, key: StarvationKey) {
+    /// The key stays starved until a call succeeds. Its shard may be unavailable, so each admission after the first
+    /// halves its age, which limits it to about two calls for each one of another starved key.
+    pub fn record_admission(&mut self, now: MonotonicTime, key: StarvationKey) {
         let Some(rejections) = self.0.get_mut(&key) else { return };
-        rejections.admission_count += 1;
-        if rejections.admission_count == MAX_ADMISSION_COUNT {
-            self.0.remove(&key);
+        rejections.record_call(now);
+        if std::mem::replace(&mut rejections.has_admission, true) {
+            rejections.first_at = rejections.first_at + (now - rejections.first_at) / 2;
         }
     }
 
@@ -98,9 +104,10 @@ impl Priority {
     }
 
     pub fn finish_round(&mut self, estimator: &DelayEstimator, window_size: f64) -> RoundSignal {
-        let excess_count =
-            (std::mem::take(&mut self.waiter_count) as f64 - WAITERS_PER_SIZE * window_size).max(0.0);
-        let weight = (excess_count / FULL_PRIORITY_WAITER_COUNT).min(1.0);
+        let waiter_count = std::mem::take(&mut self.waiter_count) as f64;
+        let excess_count = (waiter_count - WAITERS_PER_SIZE * window_size).max(0.0);
+        let [weight, unweighted_share] =
+            [excess_count, waiter_count].map(|count| (count / FULL_PRIORITY_WAITER_COUNT).min(1.0));
         let mut increase = 0.0;
         if estimator.unweighted_delay < EMPTY_QUEUE_DELAY {
             *self = Priority::default();
@@ -114,8 +121,8 @@ impl Priority {
         }
         RoundSignal {
             // The extra weight of long delays would take the window to its minimum, where a round lasts seconds.
-            delay: estimator.mean.queueing_delay.mul_f64(1.0 - weight)
-                + estimator.unweighted_delay.mul_f64(weight),
+            delay: estimator.mean.queueing_delay.mul_f64(1.0 - unweighted_share)
+                + estimator.unweighted_delay.mul_f64(unweighted_share),
             target_delay: TARGET_DELAY.mul_f64(1.0 + (STARVED_TARGET_FACTOR - 1.0) * weight),
             increase: weight * increase,
             has_priority: weight > 0.0,
@@ -130,4 +137,60 @@ pub(crate) struct RoundSignal {
     /// In requests.
     pub increase: f64,
     pub has_priority: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::flow::delay::Delays;
+
+    const KEYS: [StarvationKey; 2] = [(RouteKey::AnyNode, 0), (RouteKey::AnyNode, 1)];
+
+    fn build_time(time_ms: u64) -> MonotonicTime {
+        MonotonicTime::default() + Duration::from_millis(time_ms)
+    }
+
+    /// Both keys are rejected once a second until second 4, the first from second 0 and the second from second 1.
+    fn build_history() -> RejectionHistory {
+        let mut history = RejectionHistory::default();
+        for (first_second, key) in (0..).zip(KEYS) {
+            (first_second..=4).for_each(|second| history.record_rejection(build_time(1000 * second), key));
+        }
+        history
+    }
+
+    #[test]
+    fn keep_a_key_starved_until_an_admitted_call_succeeds() {
+        let mut history = build_history();
+        for time_ms in (4000..8000).step_by(500) {
+            history.record_admission(build_time(time_ms), KEYS[0]);
+            let start = history.find_starvation_start(build_time(time_ms + 500), KEYS[0]);
+            assert!(start.is_some(), "time_ms={time_ms}");
+        }
+        history.record_success(KEYS[0]);
+        assert_eq!(history.find_starvation_start(build_time(8000), KEYS[0]), None);
+    }
+
+    #[test]
+    fn admit_other_starved_keys_before_one_whose_calls_fail_repeatedly() {
+        let (mut history, now) = (build_history(), build_time(4000));
+        for is_first_expected in [true, false] {
+            history.record_admission(now, KEYS[0]);
+            let starts = KEYS.map(|key| history.find_starvation_start(now, key).unwrap());
+            assert_eq!(starts[0] < starts[1], is_first_expected, "starts={starts:?}");
+        }
+    }
+
+    #[test]
+    fn give_a_long_delay_no_extra_weight_while_starved_calls_wait() {
+        let (mut estimator, mut priority) = (DelayEstimator::default(), Priority::default());
+        for (time_ms, delay_ms) in [(100, 90), (100, 90), (100, 90), (400, 240)] {
+            let delay = Duration::from_millis(delay_ms);
+            let sample = Delays { latency: delay, round_trip: delay, queueing_delay: delay };
+            estimator.add_sample(build_time(time_ms), sample);
+        }
+        assert!(estimator.mean.queueing_delay > estimator.unweighted_delay);
+        priority.record_waiters(12);
+        assert_eq!(priority.finish_round(&estimator, 4.0).delay, estimator.unweighted_delay);
+    }
 }

@@ -63,7 +63,7 @@ impl Router {
         let starvation_key = call.get_starvation_key();
         let is_first = self.window_waiters.is_empty() && self.starved_waiters.is_empty();
         if is_first && (call.is_continuation() || window.find_send_time(now) == Some(now)) {
-            self.rejections.record_admission(starvation_key);
+            self.rejections.record_admission(now, starvation_key);
             return false;
         }
         let bucket_id = call.request.get_bucket_id();
@@ -125,7 +125,7 @@ impl Router {
 
     fn admit_call(&mut self, key: CallKey) {
         self.calls[key].needs_admission = false;
-        self.rejections.record_admission(self.calls[key].get_starvation_key());
+        self.rejections.record_admission(self.get_time(), self.calls[key].get_starvation_key());
         self.start_attempt(key);
     }
 
