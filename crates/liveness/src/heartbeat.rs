@@ -18,7 +18,7 @@ pub struct Heartbeat {
     #[serde(skip)]
     pub socket_delay: Duration,
     pub(crate) sender: Witness,
-    /// Consecutive within one incarnation.
+    /// Consecutive within one incarnation, for each receiver.
     pub(crate) round: u64,
     /// On the sender's clock. The receiver only echoes it.
     pub(crate) sent_at: MonotonicTime,

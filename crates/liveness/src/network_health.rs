@@ -17,7 +17,7 @@ pub(crate) const LOSSY_GAP_COUNT: u8 = 4;
 const LOSS_RECOVERY_TIME: Duration = Duration::from_secs(5);
 /// A node is congested once its local delay has exceeded this, and a multiple of its peers' median, for some time.
 const CONGESTED_DELAY: Duration = Duration::from_millis(50);
-const CONGESTED_DELAY_FACTOR: u32 = 4;
+pub(crate) const CONGESTED_DELAY_FACTOR: u32 = 4;
 const MIN_CONGESTION_DURATION: Duration = Duration::from_millis(200);
 /// With the interval between reads of the socket, it stays below the 150 ms after which a follower suspects its leader.
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(120);
@@ -77,7 +77,9 @@ impl NetworkHealth {
     pub fn update_congestion(&mut self, now: MonotonicTime, peers: &[PeerView]) {
         // A link that is newer than the queue has taken it for its base round trip, and would hide it.
         let queued_since = self.queued_since.unwrap_or(now);
-        let live_peers = || peers.iter().filter(|peer| peer.is_live && peer.added_at <= queued_since);
+        // The longest queues make every peer down.
+        let is_measured = |peer: &PeerView| peer.is_live || !peer.queueing_delay.is_zero();
+        let live_peers = || peers.iter().filter(|peer| is_measured(peer) && peer.added_at <= queued_since);
         self.local_delay = live_peers().map(|peer| peer.queueing_delay).min().unwrap_or_default();
         self.queued_since = (!self.local_delay.is_zero()).then_some(queued_since);
         let faster_count =

@@ -131,8 +131,12 @@ impl Liveness {
             add_peer(&mut self.peers, heartbeat.from, now);
         }
         let is_network_healthy = self.network.is_loss_free(now);
-        let grantor =
-            self.is_started().then_some(Grantor { last_epoch: &mut self.last_epoch, is_network_healthy });
+        let (is_started, local_delay) = (self.is_started(), self.network.local_delay);
+        let grantor = is_started.then_some(Grantor {
+            last_epoch: &mut self.last_epoch,
+            is_network_healthy,
+            local_delay,
+        });
         if let Some(peer) = self.peers.get_mut(&heartbeat.from) {
             if peer.detect_stopped_clock(now, heartbeat) {
                 self.wall_clock.record_pause(now);
@@ -233,7 +237,12 @@ impl Liveness {
     }
 
     fn update_network_health(&mut self, now: MonotonicTime) {
-        let gap_counts: Vec<u8> = self.peers.values().filter_map(|peer| peer.count_gaps(now)).collect();
+        let gap_counts: Vec<u8> = self
+            .peers
+            .values()
+            .filter(|peer| !(self.network.is_lossy && peer.may_hide_loss(now)))
+            .filter_map(|peer| peer.count_gaps(now))
+            .collect();
         let shard_gap_count = self.workers.iter().map(|worker| worker.shard_gap_count).fold(0, u8::max);
         self.network.update_loss(now, &self.view.peers, &gap_counts, shard_gap_count);
         self.network.update_congestion(now, &self.view.peers);
@@ -295,16 +304,16 @@ impl Liveness {
         }
     }
 
-    fn build_heartbeats(&self, now: Now) -> Vec<Heartbeat> {
+    fn build_heartbeats(&mut self, now: Now) -> Vec<Heartbeat> {
         let is_healthy = self.is_started() && !self.is_stalled;
         let disk = self.get_disk_condition();
-        let build_heartbeat = |(&to, peer): (&NodeId, &Peer)| Heartbeat {
+        let build_heartbeat = |to: NodeId, peer: &Peer, round: u64| Heartbeat {
             cluster_id: self.cluster_id,
             from: self.node_id,
             to,
             socket_delay: Duration::ZERO,
             sender: self.position,
-            round: self.round_count,
+            round,
             sent_at: now.monotonic,
             wall_ms: now.wall_ms,
             is_healthy: is_healthy && peer.is_exchanging_frames(now.monotonic),
@@ -319,7 +328,13 @@ impl Liveness {
             witnesses: peer.get_witnesses().clone(),
             echo: peer.build_echo(now.monotonic),
         };
-        self.peers.iter().filter(|(_, peer)| peer.is_retained(now.monotonic)).map(build_heartbeat).collect()
+        let peers = self.peers.iter_mut().filter(|(_, peer)| peer.is_retained(now.monotonic));
+        peers
+            .filter_map(|(&to, peer)| {
+                let round = peer.start_round(now.monotonic, self.round_count)?;
+                Some(build_heartbeat(to, peer, round))
+            })
+            .collect()
     }
 }
 

@@ -45,7 +45,7 @@ pub struct PeerView {
     pub failure_count: u8,
     /// The network's round trip time, without the time spent in either host. It ignores a burst.
     pub round_trip: Duration,
-    /// The part of `round_trip` that is due to queues. Zero unless the peer is live.
+    /// The part of `round_trip` that is due to queues. Zero unless the peer is live or echoing.
     pub queueing_delay: Duration,
     /// The queueing delay of the latest heartbeat. It shows the end of a stall while `queueing_delay` still decays.
     pub latest_delay: Duration,
@@ -128,7 +128,7 @@ pub struct LivenessView {
     pub is_congested: bool,
     /// Since when `is_lossy` or `is_congested` has been set.
     pub network_impaired_since: Option<MonotonicTime>,
-    /// The queueing delay that the paths to all live peers share. It arises at this node's own link.
+    /// The queueing delay that the paths to all live or echoing peers share. It arises at this node's own link.
     pub local_delay: Duration,
     pub disk: DiskCondition,
     pub processor: ProcessorCondition,

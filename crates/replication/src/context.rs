@@ -81,7 +81,7 @@ pub struct ReplicaContext {
     pub write_pressure: f64,
     /// Whether the operator has drained the node. The shards' preference orders then name the next leaders.
     pub is_drained: bool,
-    /// Sorted. Empty until the controller has answered a report, so a drained node must also refuse standbys itself.
+    /// Sorted. Empty until the controller has answered a report, so a drained node refuses standbys until then.
     pub drained_nodes: Vec<NodeId>,
     /// The decommissioning nodes without replicas. The controller removes none of them while it has a standby.
     pub emptied_nodes: Vec<NodeId>,

@@ -27,6 +27,7 @@ mod range_claims;
 mod repair;
 mod replica;
 mod replica_rows;
+mod retry;
 mod rollback;
 pub mod row_keys;
 pub mod row_sizes;

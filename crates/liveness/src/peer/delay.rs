@@ -53,6 +53,11 @@ impl DelayEstimator {
         self.base_round_trip + self.excess_delay
     }
 
+    /// Like [`DelayEstimator::get_round_trip`], but follows a fall at once.
+    pub fn get_current_round_trip(&self) -> Duration {
+        self.get_round_trip().min(self.samples[0])
+    }
+
     /// Returns the queueing delay of the latest sample alone.
     pub fn get_latest_delay(&self) -> Duration {
         self.samples[0].saturating_sub(self.base_round_trip)

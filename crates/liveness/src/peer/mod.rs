@@ -15,7 +15,7 @@ use self::detector::{FailureDetector, MAX_FAILURE_TIMEOUT};
 use self::duplicate::DuplicateDetector;
 use self::loss::{LossWindow, is_loss_heavy};
 use crate::heartbeat::Echo;
-use crate::network_health::LOSSY_GAP_COUNT;
+use crate::network_health::{CONGESTED_DELAY_FACTOR, LOSSY_GAP_COUNT};
 use crate::tracker::STARTUP_ROUND_COUNT;
 use crate::wall_clock::{ClockOffset, EchoedHeartbeat};
 use crate::{
@@ -27,6 +27,14 @@ use crate::{
 const PROBE_DELAY_PER_GAP: Duration = Duration::from_millis(375);
 /// As long as a gap in the heartbeats counts.
 const PROBE_DELAY_RETENTION: Duration = Duration::from_millis(3200);
+/// A congested peer whose queue is this long has no lease, and its transfers wait in that queue.
+const THROTTLED_DELAY: Duration = Duration::from_millis(300);
+/// Exceeds the time in which the other nodes notice a queue that they share.
+const MIN_THROTTLED_DURATION: Duration = Duration::from_secs(1);
+/// A link carries at most this many heartbeats per round trip in each direction. That first matters at 400 ms.
+const HEARTBEATS_PER_ROUND_TRIP: u32 = 8;
+/// Below [`SUPPORT_DURATION`], so that the peer is still echoing.
+const MAX_LINK_INTERVAL: Duration = Duration::from_millis(350);
 
 /// The heartbeat that the next outgoing one echoes.
 #[derive(Clone, Copy)]
@@ -52,6 +60,7 @@ pub(crate) struct Grantor<'a> {
     pub last_epoch: &'a mut u64,
     /// False while the node loses packets too. A lossy peer is then no worse a leader.
     pub is_network_healthy: bool,
+    pub local_delay: Duration,
 }
 
 pub(crate) struct Peer {
@@ -65,6 +74,13 @@ pub(crate) struct Peer {
     grant: Option<Grant>,
     /// Whether the peer gets no support although it is live, so that its followers elect other leaders.
     is_support_withheld: bool,
+    /// Since when the peer has been congested, with a queue that has reached [`THROTTLED_DELAY`].
+    throttled_since: Option<MonotonicTime>,
+    is_echoing: bool,
+    /// When the latest heartbeat left.
+    heartbeat_sent_at: MonotonicTime,
+    /// The local rounds without a heartbeat to this peer. It would take a gap in the round numbers for loss.
+    skipped_round_count: u64,
     detector: FailureDetector,
     delay: DelayEstimator,
     inbound_loss: LossWindow,
@@ -94,6 +110,10 @@ impl Peer {
             duplicates: DuplicateDetector::default(),
             grant: None,
             is_support_withheld: false,
+            throttled_since: None,
+            is_echoing: false,
+            heartbeat_sent_at: MonotonicTime::default(),
+            skipped_round_count: 0,
             detector: FailureDetector::default(),
             delay: DelayEstimator::default(),
             inbound_loss: LossWindow::default(),
@@ -118,7 +138,11 @@ impl Peer {
             latest_delay: self.delay.get_latest_delay(),
             round_trip: self.delay.get_round_trip(),
             probe_gap_count: self.probe_gaps.0,
-            queueing_delay: if is_live { self.delay.get_queueing_delay() } else { Duration::ZERO },
+            queueing_delay: if is_live || self.is_echoing {
+                self.delay.get_queueing_delay()
+            } else {
+                Duration::ZERO
+            },
             ..self.view.clone()
         }
     }
@@ -145,6 +169,12 @@ impl Peer {
         (now - arrival.received_at < DATA_TIMEOUT).then(|| {
             self.inbound_loss.count_gaps().saturating_add(self.outbound_gap_count).max(self.probe_gaps.0)
         })
+    }
+
+    /// Whether the link is too new to have shown a loss that began before it.
+    pub fn may_hide_loss(&self, now: MonotonicTime) -> bool {
+        self.view.contacted_at.is_none_or(|time| now - time < PROBE_DELAY_RETENTION)
+            && self.count_gaps(now) < Some(LOSSY_GAP_COUNT / 2)
     }
 
     /// A new connection delivers its first frame after four round trips.
@@ -178,6 +208,7 @@ impl Peer {
 
     pub fn check_deadlines(&mut self, now: MonotonicTime) {
         self.detector.check_deadline(now);
+        self.is_echoing = self.view.is_echoing(now);
         self.view.is_duplicated = self.duplicates.is_duplicated(now);
         self.view.is_unneeded = !self.is_needed_by_peer && now - self.needed_at >= SUPPORT_DURATION;
         if self.find_epoch_end().is_some_and(|end| end <= now) {
@@ -270,9 +301,40 @@ impl Peer {
             }
             let is_impaired = heartbeat.is_lossy || heartbeat.is_congested;
             self.detector.record_echo(now, echo.sent_at, self.delay.get_round_trip(), is_impaired);
-            self.is_support_withheld = heartbeat.is_lossy && grantor.is_network_healthy;
+            let is_throttled = self.update_throttling(now, heartbeat, grantor.local_delay);
+            self.is_support_withheld = is_throttled || heartbeat.is_lossy && grantor.is_network_healthy;
             self.grant_support(now, incarnation, grantor.last_epoch);
         }
+    }
+
+    /// Returns whether the peer has been behind a long queue for some time, which this node does not share.
+    fn update_throttling(
+        &mut self,
+        now: MonotonicTime,
+        heartbeat: &Heartbeat,
+        local_delay: Duration,
+    ) -> bool {
+        let is_queued =
+            heartbeat.is_congested && local_delay < heartbeat.local_delay / CONGESTED_DELAY_FACTOR;
+        let is_lasting = |since| now - since >= MIN_THROTTLED_DURATION;
+        // The queue shrinks once the leaders have left, which must not bring them back.
+        let is_long = heartbeat.local_delay.min(self.delay.get_latest_delay()) >= THROTTLED_DELAY
+            || self.throttled_since.is_some_and(is_lasting);
+        self.throttled_since = self.throttled_since.or(Some(now)).filter(|_| is_queued && is_long);
+        self.throttled_since.is_some_and(is_lasting)
+    }
+
+    /// Call in each round. Returns the round number of the heartbeat to this peer, unless the link's round trip is so
+    /// long that it gets none. Both ends therefore relieve a full queue, whichever of them has it.
+    pub fn start_round(&mut self, now: MonotonicTime, round_count: u64) -> Option<u64> {
+        let interval =
+            (self.delay.get_current_round_trip() / HEARTBEATS_PER_ROUND_TRIP).min(MAX_LINK_INTERVAL);
+        if round_count > STARTUP_ROUND_COUNT + 1 && now - self.heartbeat_sent_at < interval {
+            self.skipped_round_count += 1;
+            return None;
+        }
+        self.heartbeat_sent_at = now;
+        Some(round_count - self.skipped_round_count)
     }
 
     /// Returns false if a later heartbeat has overtaken this one.

@@ -20,6 +20,8 @@ mod elections;
 mod flow_control;
 mod full_disks;
 mod harness;
+mod impaired_nodes;
+mod late_answers;
 mod leases;
 mod lifecycle;
 mod load;

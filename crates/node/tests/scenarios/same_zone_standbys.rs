@@ -262,8 +262,11 @@ fn give_up_no_standbys_for_drained_nodes() {
     let mut zones = start_zones(|_| ());
     let survivors = zones.others.map(|node_id| zones.cluster.add_node(node_id));
     announce_drained_zone(&mut zones);
+    let neighbors = zones.neighbors;
+    let isolation = zones.cluster.network.isolate_nodes(neighbors);
     zones.cluster[zones.voter].power_off();
     wait_for_standbys(&mut zones.cluster, survivors.into());
+    zones.cluster.network.remove_rule(isolation);
     zones.cluster[zones.others[0]].cycle_power();
     zones.cluster.run_for(2 * SECOND);
     announce_drained_zone(&mut zones);
@@ -271,4 +274,5 @@ fn give_up_no_standbys_for_drained_nodes() {
         cluster.find_leader(SHARD).is_none() || list_standbys(cluster).len() == 2
     });
     assert_eq!(list_standbys(&zones.cluster).len(), 2);
+    assert!(list_standbys(&zones.cluster).iter().all(|node_id| survivors.contains(node_id)));
 }

@@ -10,11 +10,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use zonemeta_liveness::DATA_TIMEOUT;
+use zonemeta_liveness::{DATA_TIMEOUT, SUPPORT_DURATION};
 use zonemeta_protocol::MonotonicTime;
 
 use super::Replica;
 use crate::message::{Body, Kind, RaftMessage};
+use crate::retry::{MAX_RETRY_INTERVAL, RetryTimer};
 use crate::{ReplicaContext, ReplicaId};
 
 /// A round that had not started when it was requested.
@@ -40,7 +41,11 @@ pub(super) struct Rounds {
     /// The start times of the rounds after `confirmed_number`.
     start_times: VecDeque<MonotonicTime>,
     is_requested: bool,
-    sent_at: MonotonicTime,
+    retry_timer: RetryTimer,
+    /// The start time of round `confirmed_number`.
+    confirmed_start_time: Option<MonotonicTime>,
+    /// How much longer than the round trip of heartbeats that round took, up to [`MAX_RETRY_INTERVAL`].
+    frame_delay: Duration,
 }
 
 impl Rounds {
@@ -48,9 +53,14 @@ impl Rounds {
         self.confirmed_number + self.start_times.len() as u64
     }
 
-    fn confirm_rounds(&mut self, last_number: u64) {
-        while self.confirmed_number < last_number && self.start_times.pop_front().is_some() {
+    fn confirm_rounds(&mut self, now: MonotonicTime, round_trip: Duration, last_number: u64) {
+        while self.confirmed_number < last_number
+            && let Some(start_time) = self.start_times.pop_front()
+        {
             self.confirmed_number += 1;
+            self.confirmed_start_time = Some(start_time);
+            self.frame_delay = (now - start_time).saturating_sub(round_trip).min(MAX_RETRY_INTERVAL);
+            self.retry_timer.reset_backoff();
         }
     }
 }
@@ -97,7 +107,48 @@ impl Replica {
     pub fn is_quorum_responsive(&self, context: &ReplicaContext) -> bool {
         let age = self.measure_round_age(context);
         self.has_live_quorum(context)
-            && age.checked_sub(DATA_TIMEOUT).is_none_or(|excess| excess < self.estimate_round_trip(context))
+            && age
+                .checked_sub(DATA_TIMEOUT)
+                .is_none_or(|excess| excess < self.estimate_round_latency(context))
+    }
+
+    /// Returns the time that the latest confirmed round has spent in queues that heartbeats do not share.
+    pub(super) fn get_frame_delay(&self) -> Duration {
+        self.leadership.as_ref().map_or(Duration::ZERO, |leadership| leadership.rounds.frame_delay)
+    }
+
+    fn estimate_round_latency(&self, context: &ReplicaContext) -> Duration {
+        self.estimate_round_trip(context) + self.get_frame_delay()
+    }
+
+    /// Whether a quorum has confirmed a recent round that started after this leader's support had ended. A node that is hung
+    /// can confirm rounds, but commits nothing.
+    pub(super) fn is_recently_confirmed(&self, context: &ReplicaContext, now: MonotonicTime) -> bool {
+        let Some(rounds) = self.leadership.as_ref().map(|leadership| &leadership.rounds) else {
+            return false;
+        };
+        let is_recent = |start_time| {
+            start_time >= self.compute_lease_expiry(context)
+                && now - start_time < DATA_TIMEOUT + 2 * self.estimate_round_latency(context)
+        };
+        rounds.confirmed_start_time.is_some_and(is_recent)
+            && self.has_live_quorum(context)
+            && !self.is_stopped(context)
+            && !context.view.is_stalled
+    }
+
+    /// Whether the follower `id` has recently promised its support, or has confirmed this leader without that.
+    pub(super) fn is_follower_responsive(&self, context: &ReplicaContext, id: ReplicaId) -> bool {
+        let (Some((leadership, follower)), now) =
+            (self.leadership.as_ref().zip(self.find_follower(id)), context.now.monotonic)
+        else {
+            return false;
+        };
+        follower
+            .find_promise_expiry(context)
+            .is_some_and(|expiry| self.is_support_recent(context, expiry, now))
+            || follower.confirmed_round >= leadership.rounds.confirmed_number
+                && self.is_recently_confirmed(context, now)
     }
 
     /// Starts the round that has been requested, if any. Call once per frame.
@@ -106,18 +157,38 @@ impl Replica {
             && std::mem::take(&mut leadership.rounds.is_requested)
         {
             leadership.rounds.start_times.push_back(context.now.monotonic);
+            leadership.rounds.retry_timer.reset_backoff();
             self.send_latest_round(context);
         }
     }
 
-    /// Returns whether a round is unconfirmed.
-    pub(super) fn retransmit_round(&mut self, context: &mut ReplicaContext) -> bool {
-        let rounds = self.leadership.as_ref().map(|leadership| &leadership.rounds);
-        let Some(rounds) = rounds.filter(|rounds| !rounds.start_times.is_empty()) else { return false };
-        if context.now.monotonic - rounds.sent_at >= self.compute_retransmission_timeout(context) {
+    /// Repeats an unconfirmed round. A leader without support also starts rounds of its own, so that it keeps
+    /// [serving](Replica::is_serving). Returns whether a timer is needed.
+    pub(super) fn tick_rounds(&mut self, context: &mut ReplicaContext) -> bool {
+        let (now, has_live_quorum) = (context.now.monotonic, self.has_live_quorum(context));
+        let needs_rounds =
+            has_live_quorum && self.get_serving_term().is_some() && !self.has_support(context, now);
+        let timeout = self.compute_retransmission_timeout(context);
+        let Some(rounds) = self.leadership.as_mut().map(|leadership| &mut leadership.rounds) else {
+            return false;
+        };
+        if rounds.start_times.is_empty() {
+            rounds.is_requested |=
+                needs_rounds && rounds.confirmed_start_time.is_none_or(|time| now - time >= SUPPORT_DURATION);
+            return needs_rounds;
+        }
+        if !has_live_quorum {
+            rounds.retry_timer.reset_backoff();
+        }
+        if rounds.retry_timer.is_due(now, timeout) {
             self.send_latest_round(context);
         }
         true
+    }
+
+    /// Call when a follower answers any other message, because it would now answer a round too.
+    pub(super) fn reset_round_backoff(&mut self) {
+        self.leadership.iter_mut().for_each(|leadership| leadership.rounds.retry_timer.reset_backoff());
     }
 
     /// Standbys are asked only if the voters may not suffice. They get no other frequent message, so each round would cost
@@ -127,7 +198,7 @@ impl Replica {
             && (self.is_using_standbys(context)
                 || self.measure_round_age(context) >= self.compute_retransmission_timeout(context));
         let Some(leadership) = &mut self.leadership else { return };
-        leadership.rounds.sent_at = context.now.monotonic;
+        leadership.rounds.retry_timer.record_attempt(context.now.monotonic);
         let (term, round_number) = (self.raft.get_term(), leadership.rounds.get_started_number());
         for voter in self.header.membership.iter_quorum_members() {
             if (needs_standbys || !voter.id.is_standby()) && Self::is_member_reachable(context, voter) {
@@ -156,7 +227,16 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_confirmation(&mut self, from: ReplicaId, term: u64, round_number: u64) {
+    pub(super) fn handle_confirmation(
+        &mut self,
+        context: &ReplicaContext,
+        from: ReplicaId,
+        term: u64,
+        round_number: u64,
+    ) {
+        // Only the sender's round trip is in this sample.
+        let round_trip =
+            context.view.find_peer(from.get_node_id()).map_or(Duration::ZERO, |peer| peer.round_trip);
         let Some(leadership) = self.leadership.as_mut().filter(|_| term == self.raft.get_term()) else {
             return;
         };
@@ -174,6 +254,6 @@ impl Replica {
                 leadership.find_standby(member.id).map_or(0, |standby| standby.confirmed_round);
             leadership.find_follower(member.id).map_or(standby_round, |follower| follower.confirmed_round)
         });
-        leadership.rounds.confirm_rounds(confirmed_number);
+        leadership.rounds.confirm_rounds(context.now.monotonic, round_trip, confirmed_number);
     }
 }

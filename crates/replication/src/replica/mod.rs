@@ -245,7 +245,7 @@ impl Replica {
                 self.handle_confirmation_request(context, from, term, round_number)
             }
             Body::LeaderConfirmed { term, round_number } => {
-                self.handle_confirmation(from, term, round_number)
+                self.handle_confirmation(context, from, term, round_number)
             }
             Body::RequestSnapshot => self.handle_snapshot_request(context, from),
             Body::SnapshotOffer(offer) => self.handle_snapshot_offer(context, from, *offer)?,
@@ -290,20 +290,14 @@ impl Replica {
             Kind::TimeoutNow => self.handle_transfer_order(context, from, message),
             Kind::AppendResponse | Kind::HeartbeatResponse => {
                 self.record_binding(context, from, &message);
+                self.reset_round_backoff();
                 let evidence =
                     if message.is_incomplete { RowEvidence::Missing } else { RowEvidence::Present };
                 self.record_row_evidence(from, evidence);
                 self.raft.learn_commit_index(&message);
                 self.step_raft(context, from, message);
             }
-            // A refusal has the sender's commit index, which raft-rs would ignore in an earlier term. A removed voter
-            // has no other way to tell the candidate that it is no longer needed.
-            Kind::PreVoteResponse if message.reject_hint.is_some() => {
-                let term = message.term.max(self.raft.get_term());
-                self.step_raft(context, from, RaftMessage { term, ..message })
-            }
-            Kind::PreVoteResponse if self.is_leader_returning(context) => {}
-            Kind::PreVoteResponse => self.step_raft(context, from, message),
+            Kind::PreVoteResponse => self.handle_pre_vote_response(context, from, message),
             Kind::VoteResponse => self.handle_vote_response(context, from, message),
         }
     }
@@ -385,7 +379,7 @@ impl Replica {
             return self.tick_campaign(context) | self.tick_tail_handoff(context);
         }
         self.retransmit_entries(context)
-            | self.retransmit_round(context)
+            | self.tick_rounds(context)
             | self.retransmit_to_standbys(context)
             | self.tick_snapshots(context)
             | self.tick_tail_grant(context)

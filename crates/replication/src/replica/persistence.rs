@@ -19,6 +19,10 @@ pub(super) struct UnsyncedReady {
     is_barrier: bool,
 }
 
+fn contains_vote(messages: &[OutgoingMessage]) -> bool {
+    messages.iter().any(|(_, message)| message.kind == Kind::VoteResponse)
+}
+
 impl Replica {
     /// Emits pending log records and messages, and applies committed entries. Returns how many of those were
     /// proposals of the current term.
@@ -38,8 +42,9 @@ impl Replica {
             let ready = self.raft.take_ready();
             let (ready_number, mut messages) = (ready.number, ready.dependent_messages);
             self.send_raft_messages(context, ready.leader_messages);
+            let has_vote = contains_vote(&messages);
             let urgent_messages =
-                messages.extract_if(.., |(_, message)| !self.needs_sync(message.kind)).collect();
+                messages.extract_if(.., |(_, message)| !self.needs_sync(message.kind, has_vote)).collect();
             self.send_raft_messages(context, urgent_messages);
             if let Some(change) = ready.change {
                 self.write_log_record(context, change);
@@ -80,9 +85,13 @@ impl Replica {
     /// raft-rs holds every message of a non-leader until its writes are synced, which would put four syncs in
     /// sequence before an election ends. A pre-vote promises nothing. A vote request may leave beside the
     /// candidate's own vote, which is counted only once synced, if the log that it describes is durable.
-    fn needs_sync(&self, kind: Kind) -> bool {
+    ///
+    /// A pre-vote that overtook a vote would make the candidate leave its term. `has_vote` covers the latest output.
+    fn needs_sync(&self, kind: Kind, has_vote: bool) -> bool {
         match kind {
-            Kind::PreVoteResponse => false,
+            Kind::PreVoteResponse => {
+                has_vote || self.unsynced.iter().any(|ready| contains_vote(&ready.messages))
+            }
             Kind::PreVote | Kind::Vote => {
                 !self.raft.is_log_synced() || self.unsynced.iter().any(|ready| ready.is_barrier)
             }

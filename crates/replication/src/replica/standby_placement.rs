@@ -128,10 +128,12 @@ impl Replica {
         if rank == Some(PlacementRank::default()) {
             return None;
         }
+        // A drained node is better than none, but no reason to give up working standbys.
         let has_refused = |node_id| {
-            refused_at.get(&node_id).is_some_and(|&time| {
-                has_working_standbys || context.now.monotonic - time < context.settings.standby_delay
-            })
+            has_working_standbys && context.is_node_drained(node_id)
+                || refused_at.get(&node_id).is_some_and(|&time| {
+                    has_working_standbys || context.now.monotonic - time < context.settings.standby_delay
+                })
         };
         let mut select_nodes = |search: ZoneSearch| {
             contacted_nodes.extend(search.contacted_nodes);
@@ -140,8 +142,10 @@ impl Replica {
         let (peer, absence) =
             (context.view.find_peer(absent.id.get_node_id())?, self.measure_absence(context, absent)?);
         // The zone of a lossy voter may drop the entries that its idle nodes would receive as standbys.
-        let is_lossy = (peer.is_lossy || peer.heavy_loss_since.is_some())
-            && context.now.monotonic - peer.echoed_at < MIN_REPLACEMENT_DELAY;
+        // One that stays down without losing heartbeats has failed, whatever it reports.
+        let is_recent = |time| context.now.monotonic - time < MIN_REPLACEMENT_DELAY;
+        let is_lossy = peer.is_lossy && is_recent(peer.heard_at)
+            || peer.heavy_loss_since.is_some() && is_recent(peer.echoed_at);
         let is_due = |delay| peer.is_draining || absence >= delay;
         let min_healthy_time = match has_working_standbys {
             true => context.get_standby_replacement_delay(),
@@ -167,9 +171,9 @@ impl Replica {
             .iter_voters()
             .filter(|voter| voter.id != absent.id)
             .map(|voter| voter.id.get_node_id());
-        let searches = Vec::from_iter(
-            voter_nodes.map(|id| context.search_live_zone(self.get_shard_id(), id, is_excluded)),
-        );
+        let searches = Vec::from_iter(voter_nodes.map(|id| {
+            context.search_live_zone(self.get_shard_id(), id, membership.standbys.is_empty(), is_excluded)
+        }));
         if searches.iter().any(|search| search.contacted_nodes.is_empty()) {
             return None;
         }

@@ -3,6 +3,7 @@
 //! They receive only uncommitted entries, and only while the voters cannot commit without them. A standby that lacks
 //! a committed entry skips to it, so none ever catches up.
 
+use zonemeta_liveness::{PeerView, Support};
 use zonemeta_protocol::{MonotonicTime, NodeId};
 
 use super::Replica;
@@ -11,24 +12,25 @@ use crate::consensus::MAX_APPEND_BYTES;
 use crate::log_record::EntryId;
 use crate::membership::{Member, Role};
 use crate::message::Body;
+use crate::retry::RetryTimer;
 use crate::standby::{StandbyAppend, StandbyResponse};
 use crate::{ReplicaContext, ReplicaId};
 
 pub(super) struct StandbyProgress {
     pub member: Member,
-    /// The last entry that has been sent.
+    /// The last entry that has been sent, or that the first append skipped to.
     sent_index: u64,
     /// The latest in this term.
     response: StandbyResponse,
     /// The latest confirmation round that the standby has answered.
     pub confirmed_round: u64,
-    retransmit_at: MonotonicTime,
+    retry_timer: RetryTimer,
 }
 
 impl StandbyProgress {
     pub fn new(member: Member) -> StandbyProgress {
-        let (response, retransmit_at) = Default::default();
-        StandbyProgress { member, sent_index: 0, response, confirmed_round: 0, retransmit_at }
+        let (response, retry_timer) = Default::default();
+        StandbyProgress { member, sent_index: 0, response, confirmed_round: 0, retry_timer }
     }
 
     pub fn find_promise_expiry(&self, context: &ReplicaContext) -> Option<MonotonicTime> {
@@ -94,13 +96,19 @@ impl Replica {
             || base_indexes.fold(self.compute_released_index(), u64::max) >= self.applied.entry.index
     }
 
-    /// Whether the standby exists, is bound to this leader, and has nothing to receive or to release.
+    /// Whether the standby exists, has nothing to receive or to release, and is bound to this leader if it can be.
     fn is_standby_idle(&self, context: &ReplicaContext, standby: &StandbyProgress) -> bool {
+        let withholds_support = |peer: &PeerView| {
+            let is_recent =
+                |support: Support| self.is_support_recent(context, support.expires_at, context.now.monotonic);
+            context.view.network_impaired_since.is_some() && !peer.received_support.is_some_and(is_recent)
+        };
         standby.response.is_idle
             && !standby.response.is_full
             && standby.response.matched_index >= Some(standby.sent_index)
             && !self.lacks_configuration(standby)
-            && standby.find_promise_expiry(context).is_some()
+            && (standby.find_promise_expiry(context).is_some()
+                || Self::find_live_member(context, &standby.member).is_some_and(withholds_support))
     }
 
     pub(super) fn are_standbys_idle(&self, context: &ReplicaContext) -> bool {
@@ -136,13 +144,13 @@ impl Replica {
             let standby = &self.get_standby_progress()[index];
             if !Self::is_member_reachable(context, &standby.member) || self.is_standby_idle(context, standby)
             {
+                self.get_standby_mut(index).retry_timer.reset_backoff();
                 continue;
             }
             has_timer = true;
-            if context.now.monotonic >= standby.retransmit_at {
-                let retransmit_at = context.now.monotonic + self.compute_retransmission_timeout(context);
-                let standby = self.get_standby_mut(index);
-                standby.retransmit_at = retransmit_at;
+            let timeout = self.compute_retransmission_timeout(context);
+            let standby = self.get_standby_mut(index);
+            if standby.retry_timer.start_due_attempt(context.now.monotonic, timeout) {
                 // Every append after a lost one is rejected, so only the timer starts over.
                 if standby.response.matched_index.is_none() {
                     (standby.sent_index, standby.response.matched_index) = (0, Some(0));
@@ -171,7 +179,9 @@ impl Replica {
         } else {
             Vec::new()
         };
-        let sent_index = index + entries.len() as u64;
+        // A retransmission must not outdate the answer to an earlier append, however far the commit index has moved.
+        let is_retransmission = entries.is_empty() && standby.sent_index > 0;
+        let sent_index = if is_retransmission { standby.sent_index } else { index + entries.len() as u64 };
         let append = StandbyAppend {
             term: self.raft.get_term(),
             previous: EntryId { index, term },
@@ -203,6 +213,7 @@ impl Replica {
         }
         standby.response = response;
         if let Some(matched_index) = response.matched_index {
+            standby.retry_timer.reset_backoff();
             self.raft.record_standby_match(from, matched_index);
         }
     }

@@ -108,11 +108,11 @@ impl Replica {
     fn detect_absence(&self, context: &ReplicaContext, voter: &Member) -> Option<MonotonicTime> {
         let peer = context.view.find_peer(voter.id.get_node_id())?;
         let failed_at = self.detect_downtime(context, voter).map(|downtime| downtime.started_at);
-        // A new process is live just before its first support replaces the expired one. None supports a lossy leader.
+        // A new process is live just before its first support replaces the expired one. None supports a leader whose network is impaired.
         let expires_at = self.leadership.as_ref()?.find_follower(voter.id)?.find_promise_expiry(context);
         let is_unbound = !expires_at
             .is_some_and(|time| self.is_support_recent(context, time, context.now.monotonic))
-            && !context.view.is_lossy;
+            && context.view.network_impaired_since.is_none();
         let is_rebuilding = self.find_rebuilding_voter() == Some(voter);
         let started_at = failed_at
             .or((peer.is_draining || is_unbound || is_rebuilding).then_some(context.now.monotonic))?;

@@ -62,10 +62,10 @@ impl Replica {
         (peer.incarnation?.disk_id == member.disk_id).then_some(peer)
     }
 
-    /// Whether the member is live, and does not lose packets while this node loses none.
+    /// Whether the member is live, and this node does not withhold its support because of the member's network.
     pub(super) fn is_member_reliable(context: &ReplicaContext, member: &Member) -> bool {
         Self::find_live_member(context, member)
-            .is_some_and(|peer| !peer.is_lossy || peer.granted_epoch.is_some())
+            .is_some_and(|peer| !(peer.is_lossy || peer.is_congested) || peer.granted_epoch.is_some())
     }
 
     /// Like [`Replica::find_live_member`], but includes a standby on this replica's own node.
@@ -211,10 +211,14 @@ impl Replica {
             && member.is_some_and(|member| self.header.membership.get_confirmed_role(member) == Role::Voter)
     }
 
-    /// Whether this replica leads with the support of a quorum, although it may have no lease.
+    /// Whether this replica leads, and a quorum supports it or confirms its rounds. It may have no lease.
     pub fn is_serving(&self, context: &ReplicaContext, now: MonotonicTime) -> bool {
         self.get_serving_term().is_some()
-            && self.is_support_recent(context, self.compute_lease_expiry(context), now)
+            && (self.has_support(context, now) || self.is_recently_confirmed(context, now))
+    }
+
+    pub(super) fn has_support(&self, context: &ReplicaContext, now: MonotonicTime) -> bool {
+        self.is_support_recent(context, self.compute_lease_expiry(context), now)
     }
 
     /// On a slow network, support that is being renewed has expired by the time that it arrives.

@@ -32,6 +32,7 @@ use crate::log_store::LogStore;
 use crate::membership::Role;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
+use crate::retry::RetryTimer;
 use crate::rollback::Configuration;
 use crate::snapshot::SnapshotOffer;
 use crate::{ReplayedReplica, ReplicaContext, ReplicaId};
@@ -76,6 +77,10 @@ pub(super) struct Tail {
     /// The latest leader that has sent this replica an append or a heartbeat, with its term.
     followed_leader: Option<(ReplicaId, u64)>,
     pub send_at: MonotonicTime,
+    /// The receiver of the latest grant, and its timer. The follower's acknowledgements are the progress.
+    grant_retry: Option<(ReplicaId, RetryTimer)>,
+    /// The latest request to each source of a handoff, and its timer.
+    pub requests: BTreeMap<ReplicaId, (TailMessage, RetryTimer)>,
 }
 
 impl Replica {
@@ -230,14 +235,21 @@ impl Replica {
 
     /// Grants the tail, and again whenever the follower stops acknowledging it. Returns whether a timer is needed.
     pub(super) fn tick_tail_grant(&mut self, context: &mut ReplicaContext) -> bool {
-        let Some((follower, may_start)) = self.find_tail_follower(context) else { return false };
+        let Some((follower, may_start)) = self.find_tail_follower(context) else {
+            self.tail.grant_retry = None;
+            return false;
+        };
         let (id, now) = (follower.member.id, context.now.monotonic);
         if now < self.tail.send_at {
             return true;
         }
         let (index, matched_index) = (self.applied.entry.index, self.get_matched_index(id));
         let follower = self.find_follower_mut(id).expect("the follower was just found");
-        if let Some(kind) = follower.progress.renew_tail_grant(index, matched_index, may_start) {
+        let kind = follower.progress.renew_tail_grant(index, matched_index, may_start);
+        // Each acceptance makes the leader send the entries again, so a repeated grant backs off.
+        self.tail.grant_retry.take_if(|(receiver, _)| *receiver != id || kind.is_none());
+        let (_, timer) = self.tail.grant_retry.get_or_insert((id, RetryTimer::default()));
+        if let Some(kind) = kind.filter(|_| timer.start_due_attempt(now, RETRANSMISSION_INTERVAL)) {
             let message = match kind {
                 GrantKind::Start => TailMessage::Grant(Box::new(self.build_snapshot_offer(id, 0, 0))),
                 GrantKind::Continuation => {

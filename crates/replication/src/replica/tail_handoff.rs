@@ -17,6 +17,7 @@ use crate::archive::EntryArchive;
 use crate::log_record::{EntryId, StoredEntry, VoteState};
 use crate::log_store::LogStore;
 use crate::message::Body;
+use crate::retry::RetryTimer;
 use crate::rollback::{LogEnd, ReplicaKey};
 use crate::{ReplicaContext, ReplicaId, ReplicaJob, ShardMessage};
 
@@ -228,13 +229,15 @@ impl Replica {
         }
     }
 
-    fn request_tail(&self, context: &mut ReplicaContext, to: ReplicaId, matched_index: u64) {
+    /// Every announcement asks for this. The same request is repeated with backoff, because its answer is large.
+    fn request_tail(&mut self, context: &mut ReplicaContext, to: ReplicaId, matched_index: u64) {
         let (term, index) = self.raft.get_log_end();
-        self.send_tail_message(
-            context,
-            to,
-            TailMessage::Request { last_entry: EntryId { index, term }, matched_index },
-        );
+        let request = TailMessage::Request { last_entry: EntryId { index, term }, matched_index };
+        self.tail.requests.retain(|_, (previous, _)| *previous == request);
+        let (_, timer) = self.tail.requests.entry(to).or_insert((request.clone(), RetryTimer::default()));
+        if timer.start_due_attempt(context.now.monotonic, RETRANSMISSION_INTERVAL / 2) {
+            self.send_tail_message(context, to, request);
+        }
     }
 
     /// What is known as committed in the current term is in its leader's log.

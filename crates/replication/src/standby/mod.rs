@@ -13,7 +13,6 @@ mod stop;
 mod voter;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use zonemeta_protocol::{MonotonicTime, NodeId, Position, ShardId, StandbyInspection};
 use zonemeta_storage::StorageResult;
@@ -23,11 +22,9 @@ pub(crate) use self::search::ZoneSearch;
 pub use self::voter::{Standby, StandbyHeader};
 use crate::membership::Membership;
 use crate::message::Body;
+use crate::retry::MAX_RETRY_INTERVAL;
 use crate::rollback::{LocalVoter, ReplicaKey};
 use crate::{ReplicaContext, ReplicaId, ShardMessage};
-
-/// After this, the leader's retransmission is due.
-const FIRST_APPEND_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// The standbys of one worker. A removed one stays as a tombstone, until a later one of its shard replaces it.
 #[derive(Default)]
@@ -95,7 +92,7 @@ impl Standbys {
             self.replaced.extend(
                 self.by_shard.insert(shard_id, Standby::create(context, shard_id, to, configuration)?),
             );
-            let expires_at = context.now.monotonic + FIRST_APPEND_TIMEOUT;
+            let expires_at = context.now.monotonic + MAX_RETRY_INTERVAL;
             self.first_appends.insert((shard_id, to), (message.clone(), expires_at));
         }
         let standby = self.by_shard.get_mut(&shard_id);

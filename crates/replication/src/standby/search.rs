@@ -28,33 +28,55 @@ pub(crate) struct ZoneSearch {
     pub may_succeed: bool,
 }
 
-fn is_healthy(peer: &PeerView) -> bool {
-    peer.is_live && !peer.is_draining && !peer.is_lossy && peer.heavy_loss_since.is_none()
-}
-
 impl ReplicaContext {
+    pub(crate) fn is_node_drained(&self, node_id: NodeId) -> bool {
+        self.drained_nodes.binary_search(&node_id).is_ok()
+    }
+
+    /// A lossy node loses packets on all its links, which is no evidence against its peers.
+    fn has_packet_loss(&self, peer: &PeerView) -> bool {
+        peer.is_lossy || peer.heavy_loss_since.is_some() && !self.view.is_lossy
+    }
+
     pub(crate) fn can_host_standby(&self, peer: &PeerView) -> bool {
-        is_healthy(peer)
+        self.is_usable_candidate(peer) && !self.has_packet_loss(peer)
+    }
+
+    fn is_usable_candidate(&self, peer: &PeerView) -> bool {
+        peer.is_live
+            && !peer.is_draining
             && peer.disk.fullness == DiskFullness::Available
             && self.rollback.suspensions.find_link(peer.node_id).is_none()
     }
 
-    /// Searches for one node in the zone of the live voter on `voter_node`.
+    /// Searches for one node in the zone of the live voter on `voter_node`. With `allows_lossy_node`, one that loses
+    /// packets is the last resort.
     pub(crate) fn search_live_zone(
         &self,
         shard_id: ShardId,
         voter_node: NodeId,
+        allows_lossy_node: bool,
         is_excluded: impl Fn(NodeId) -> bool,
     ) -> ZoneSearch {
         let mut candidates = self.list_candidates(voter_node, MAX_CANDIDATE_COUNT, is_excluded);
-        let is_colocated = |&node_id: &NodeId| self.map.are_in_same_failure_domain(node_id, voter_node);
+        let rank_node = |&node_id: &NodeId| {
+            (self.is_node_drained(node_id), self.map.are_in_same_failure_domain(node_id, voter_node))
+        };
         if let Some(preferred) = candidates.get_mut(..PREFERRED_CANDIDATE_COUNT)
-            && preferred.first().map(is_colocated) == preferred.last().map(is_colocated)
+            && preferred.first().map(rank_node) == preferred.last().map(rank_node)
         {
             // The IDs of a node's shards follow a pattern, which their lowest bit alone would keep.
             preferred.rotate_left(shard_id.0.count_ones() as usize % PREFERRED_CANDIDATE_COUNT);
         }
-        self.select_candidates(candidates, 1)
+        let mut search = self.select_candidates(candidates, 1);
+        if allows_lossy_node && !search.may_succeed {
+            let peers = search.contacted_nodes.iter().filter_map(|&node_id| self.view.find_peer(node_id));
+            let mut usable_peers = peers.filter(|peer| self.is_usable_candidate(peer));
+            search.selected_nodes =
+                usable_peers.find_map(|peer| Some(vec![(peer.node_id, peer.incarnation?.disk_id)]));
+            search.may_succeed = search.selected_nodes.is_some();
+        }
+        search
     }
 
     /// Searches for two nodes in the zone of the absent voter on `voter_node`. Each silent peer costs heartbeats and a
@@ -69,7 +91,9 @@ impl ReplicaContext {
         let now = self.now.monotonic;
         let peers = self.view.peers.iter().filter(|peer| self.map.are_in_same_zone(peer.node_id, voter_node));
         let is_stable = |peer: &PeerView| {
-            is_healthy(peer) && peer.healthy_since.is_some_and(|time| now - time >= min_healthy_time)
+            !peer.is_draining
+                && !self.has_packet_loss(peer)
+                && peer.healthy_since.is_some_and(|time| now - time >= min_healthy_time)
         };
         // A new candidate has not had the time to become stable.
         let has_failed = |peer: &&PeerView| {
@@ -88,22 +112,25 @@ impl ReplicaContext {
     }
 
     /// The order depends only on `voter_node`, so that the standbys of all its shards share a few connections.
+    /// Drained nodes come last, because they may be switched off soon.
     fn list_candidates(
         &self,
         voter_node: NodeId,
         max_count: usize,
         is_excluded: impl Fn(NodeId) -> bool,
     ) -> Vec<NodeId> {
-        let neighbors =
-            self.map.find_node(voter_node).into_iter().flat_map(|node| self.map.iter_zone_neighbors(node));
-        neighbors
-            .map(|node| node.id)
-            .filter(|&id| {
-                id != self.node_id
-                    && self.drained_nodes.binary_search(&id).is_err()
-                    && !self.emptied_nodes.contains(&id)
-                    && !is_excluded(id)
-            })
+        let iter_neighbors = |is_drained| {
+            let neighbors = self
+                .map
+                .find_node(voter_node)
+                .into_iter()
+                .flat_map(|node| self.map.iter_zone_neighbors(node));
+            neighbors.map(|node| node.id).filter(move |&id| self.is_node_drained(id) == is_drained)
+        };
+        [false, true]
+            .into_iter()
+            .flat_map(iter_neighbors)
+            .filter(|&id| id != self.node_id && !self.emptied_nodes.contains(&id) && !is_excluded(id))
             .take(max_count)
             .collect()
     }

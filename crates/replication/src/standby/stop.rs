@@ -58,7 +58,7 @@ impl ReplicaContext {
             Some(voter) if voter.id == absent => {
                 self.search_absent_zone(voter.id.get_node_id(), Duration::ZERO, is_voter_node)
             }
-            Some(voter) => self.search_live_zone(shard_id, voter.id.get_node_id(), is_voter_node),
+            Some(voter) => self.search_live_zone(shard_id, voter.id.get_node_id(), false, is_voter_node),
             None => ZoneSearch::default(),
         }
     }

@@ -295,10 +295,12 @@ impl Standby {
             && !Replica::has_writable_remote_quorum(context, membership)
     }
 
-    /// Whether this standby does not vote yet, and its node may be switched off once the controller knows of no standby
-    /// on it.
+    /// Whether this standby does not vote yet, and its node may be removed once the controller knows of no standby
+    /// on it. A node that the controller lists in `drained_nodes` is not being decommissioned.
     fn is_refusing(&self, context: &ReplicaContext) -> bool {
-        context.is_drained && !self.header.configuration.membership.are_standbys_voting()
+        context.is_drained
+            && !context.is_node_drained(context.node_id)
+            && !self.header.configuration.membership.are_standbys_voting()
     }
 
     /// Returns the index up to which the log is the leader's.

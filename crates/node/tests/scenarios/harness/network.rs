@@ -79,6 +79,8 @@ pub struct Network {
     pub delay: Duration,
     /// Limits `delay` to the packets of one node.
     pub delayed_node: Option<NodeId>,
+    /// Added to the latency of every packet but heartbeats, for each sender and receiver.
+    pub frame_delays: BTreeMap<(NodeId, NodeId), Duration>,
     pub(super) in_flight: Vec<Packet>,
     rules: BTreeMap<RuleId, Rule>,
     rule_count: usize,
@@ -119,8 +121,12 @@ impl Network {
 
     pub(super) fn take_due_packets(&mut self, time: Duration) -> Vec<Packet> {
         let is_due = |Packet { header, .. }: &mut Packet| {
-            header.sent_at + self.delay <= time
-                || self.delayed_node.is_some_and(|id| !header.has_endpoint(id))
+            let is_delayed = self.delayed_node.is_none_or(|id| header.has_endpoint(id));
+            let frame_delay = self
+                .frame_delays
+                .get(&(header.from, header.to))
+                .filter(|_| header.kind != Kind::NodeHeartbeat);
+            header.sent_at + self.delay * is_delayed.into() + frame_delay.copied().unwrap_or_default() <= time
         };
         self.in_flight.extract_if(.., is_due).collect()
     }

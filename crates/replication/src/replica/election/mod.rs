@@ -3,13 +3,17 @@
 //! A follower binds its leader's term to the epoch of its node's support for the leader's node. While bound,
 //! it neither votes nor campaigns. The binding ends with the epoch, with a release from the leader, with a
 //! transfer, or when a later term has a leader. Every unbound voter campaigns, the successor first.
+//!
+//! A timeout only repeats the request for pre-votes. A candidate leaves its term once a quorum has granted the next
+//! one, and each member answers in order, so no delay of the frames can outdate a vote.
 
+mod pre_votes;
 mod state;
 
 use std::time::Duration;
 
 use rand::RngExt;
-use zonemeta_liveness::SUPPORT_DURATION;
+use zonemeta_liveness::{PeerView, STALL_TIMEOUT, SUPPORT_DURATION};
 use zonemeta_protocol::NodeId;
 
 pub(crate) use self::state::Binding;
@@ -18,10 +22,12 @@ pub(super) use self::state::Election;
 use super::Replica;
 use crate::consensus::RaftRole;
 use crate::message::{Body, Kind, RaftMessage};
+use crate::retry::compute_backoff;
 use crate::{ReplicaContext, ReplicaId};
 
 /// The time that an election is given, apart from its round trips and log syncs.
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(100);
+/// Limits the backoff of repeated pre-votes, which disturb nothing. That of repeated terms has the limit of any retry.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 const MAX_JITTER_FACTOR: f64 = 1.5;
 
@@ -37,6 +43,7 @@ impl Replica {
     /// `leader` leads the current term.
     pub(super) fn bind_to_leader(&mut self, context: &mut ReplicaContext, leader: ReplicaId) {
         self.election.latest_leader = Some((leader, self.raft.get_term()));
+        (self.election.pre_votes, self.election.failed_term_count) = Default::default();
         match find_granted_epoch(context, leader) {
             Some(epoch) => self.election.start_binding(Binding { leader, term: self.raft.get_term(), epoch }),
             None => _ = self.election.end_binding(),
@@ -72,8 +79,7 @@ impl Replica {
         Some(context.now.monotonic - context.view.find_peer(leader.get_node_id())?.heard_at)
     }
 
-    /// Ends the binding if its epoch has ended. An unbound replica starts its campaigns afresh, because the
-    /// set of live voters has changed.
+    /// Ends the binding if its epoch has ended, and starts the first campaign.
     pub(super) fn check_binding(&mut self, context: &mut ReplicaContext) {
         match self.election.get_binding() {
             Some(binding) => {
@@ -84,8 +90,19 @@ impl Replica {
             None if self.election.get_campaign_count().is_none() => {
                 self.schedule_first_campaign(context, None)
             }
-            None => self.election.reset_campaign_count(),
+            None => self.update_member_states(context),
         }
+    }
+
+    /// Only a change among the shard's own members gives a campaign a new chance, and so ends its backoff.
+    fn update_member_states(&mut self, context: &ReplicaContext) {
+        let member_states = self.header.membership.iter_quorum_members().fold(1, |states, member| {
+            let is_live = context.view.find_live_peer(member.id.get_node_id()).is_some();
+            states << 2
+                | u64::from(is_live) << 1
+                | u64::from(find_granted_epoch(context, member.id).is_some())
+        });
+        self.election.update_member_states(member_states);
     }
 
     fn end_binding(&mut self, context: &mut ReplicaContext) {
@@ -130,6 +147,7 @@ impl Replica {
         let is_candidate_behind = (message.log_term, message.index) < self.raft.get_log_end();
         let is_pre_vote = message.kind == Kind::PreVote;
         let is_for_next_term = message.term > self.raft.get_term();
+        self.election.failed_term_count += u32::from(is_for_next_term && !is_pre_vote);
         self.step_raft(context, from, message);
         match self.raft.get_role() {
             // Without a timer, the next change of the view would start a campaign against this candidate.
@@ -143,10 +161,18 @@ impl Replica {
             RaftRole::Follower if is_candidate_behind && self.count_campaigns() == 0 => {
                 self.start_campaign(context)
             }
-            RaftRole::PreCandidate if is_candidate_behind => self.start_campaign(context),
+            RaftRole::PreCandidate | RaftRole::Candidate if is_candidate_behind => {
+                self.start_campaign(context)
+            }
             // Two replicas that grant each other's pre-vote would split the vote, and then wait for their backoff.
-            RaftRole::PreCandidate if is_for_next_term && self.is_outranked_by(context, from) => {
-                self.step_down(context)
+            role @ (RaftRole::PreCandidate | RaftRole::Candidate)
+                if is_for_next_term && self.is_outranked_by(context, from) =>
+            {
+                self.election.pre_votes.withdraw_requests(context.now.monotonic);
+                if role == RaftRole::PreCandidate {
+                    self.step_down(context);
+                }
+                self.delay_campaign(context);
             }
             _ => {}
         }
@@ -177,13 +203,58 @@ impl Replica {
         }
     }
 
+    pub(super) fn handle_pre_vote_response(
+        &mut self,
+        context: &mut ReplicaContext,
+        from: ReplicaId,
+        message: RaftMessage,
+    ) {
+        let granted_term = message.reject_hint.is_none().then_some(message.term);
+        let granted_term = granted_term.filter(|_| !self.is_leader_returning(context));
+        self.election.pre_votes.record_response(context.now.monotonic, from, granted_term);
+        if message.reject_hint.is_none() {
+            return self.count_pre_votes(context);
+        }
+        // A refusal has the sender's commit index, which raft-rs would ignore in an earlier term or in another role. A
+        // removed voter has no other way to tell the candidate that it is no longer needed.
+        let is_candidate = self.raft.get_role() == RaftRole::Candidate;
+        let has_later_commit = message.commit_index > self.raft.get_commit_index();
+        let kind = if is_candidate && has_later_commit { Kind::VoteResponse } else { Kind::PreVoteResponse };
+        let term = message.term.max(self.raft.get_term());
+        self.step_raft(context, from, RaftMessage { kind, term, ..message })
+    }
+
+    /// Enters the next term if a quorum has granted it, unless votes of the current one remain to be counted.
+    fn count_pre_votes(&mut self, context: &mut ReplicaContext) {
+        let next_term = self.raft.get_term() + 1;
+        let is_campaigning = match self.raft.get_role() {
+            RaftRole::PreCandidate => true,
+            // raft-rs checks this for a pre-candidate: no campaign starts before a committed membership is applied.
+            RaftRole::Candidate => {
+                self.election.vote_responses.is_empty()
+                    && self.applied.entry.index >= self.raft.get_commit_index()
+            }
+            RaftRole::Follower | RaftRole::Leader => false,
+        };
+        if is_campaigning
+            && self.header.membership.find_quorum_value(|member| {
+                member.id == self.header.replica_id || self.election.pre_votes.has_grant(next_term, member.id)
+            })
+        {
+            self.raft.start_election();
+            self.election.failed_term_count += 1;
+            self.delay_campaign(context);
+        }
+    }
+
     /// Whether the leader's process has regained its support too recently to have bound this replica again. After a
     /// rise of the round trip, every peer fails and returns, each at a different time.
-    pub(super) fn is_leader_returning(&self, context: &ReplicaContext) -> bool {
+    fn is_leader_returning(&self, context: &ReplicaContext) -> bool {
         let Some((leader, term)) = self.election.latest_leader else { return false };
         let peer = context.view.find_live_peer(leader.get_node_id());
-        peer.filter(|_| term == self.raft.get_term()).is_some_and(|peer| {
-            !peer.get_health(context.now.monotonic).is_live_for(self.compute_campaign_timeout(context, 0))
+        peer.filter(|peer| term == self.raft.get_term() && peer.granted_epoch.is_some()).is_some_and(|peer| {
+            let binding_time = CAMPAIGN_TIMEOUT + self.estimate_election_time(context);
+            !peer.get_health(context.now.monotonic).is_live_for(binding_time)
         })
     }
 
@@ -196,6 +267,7 @@ impl Replica {
         for (from, message) in std::mem::take(&mut self.election.vote_responses) {
             self.step_raft(context, from, message);
         }
+        self.count_pre_votes(context);
         context.transfer_count += u64::from(is_transfer && self.raft.get_role() == RaftRole::Leader);
         self.raft.has_ready()
     }
@@ -238,12 +310,17 @@ impl Replica {
         if message.term == self.raft.get_term() && self.can_lead(context) {
             self.election.end_binding();
             self.election.transfer_term = Some(message.term + 1);
+            // The follower of a leader without support keeps asking for pre-votes, and raft-rs would ignore the order.
+            self.step_down(context);
             self.step_raft(context, from, message);
             self.delay_campaign(context);
         }
     }
 
     pub(super) fn tick_campaign(&mut self, context: &mut ReplicaContext) -> bool {
+        if self.election.get_binding().is_none() {
+            self.update_member_states(context);
+        }
         if let Some(count) = self.election.get_campaign_count() {
             let max_timeout = self.compute_campaign_timeout(context, count).mul_f64(MAX_JITTER_FACTOR);
             if self.election.is_campaign_due(context.now.monotonic, max_timeout) {
@@ -268,14 +345,40 @@ impl Replica {
         if !self.raft.is_voter() || !self.can_lead(context) || !self.has_live_quorum(context) {
             return self.election.cancel_campaign();
         }
+        self.update_member_states(context);
         let mut count = self.count_campaigns();
         // Without a leader, an unsynced write is a vote in an election that is still in progress.
         if self.unsynced.is_empty() || self.raft.has_leader() {
-            self.raft.start_pre_vote();
+            self.request_pre_votes(context);
             count += 1;
             self.check_membership_with_learners(context);
         }
         self.schedule_campaign(context, count);
+    }
+
+    /// A candidate keeps its role, and so still counts the votes of its term.
+    fn request_pre_votes(&mut self, context: &mut ReplicaContext) {
+        let term = self.raft.get_term() + 1;
+        self.election.pre_votes.record_request(term);
+        if self.raft.get_role() != RaftRole::Candidate {
+            return self.raft.start_pre_vote();
+        }
+        let ((log_term, index), commit_index) = (self.raft.get_log_end(), self.raft.get_commit_index());
+        let commit_term = self.raft.find_entry_term(commit_index).unwrap_or(0);
+        let request = RaftMessage {
+            kind: Kind::PreVote,
+            term,
+            index,
+            log_term,
+            commit_index,
+            commit_term,
+            ..RaftMessage::default()
+        };
+        for member in self.header.membership.iter_quorum_members() {
+            if member.id != self.header.replica_id {
+                self.send_body(context, member.id, Body::Raft(request.clone()));
+            }
+        }
     }
 
     fn count_campaigns(&self) -> u32 {
@@ -293,14 +396,32 @@ impl Replica {
     }
 
     fn compute_campaign_timeout(&self, context: &ReplicaContext, started_count: u32) -> Duration {
-        let backoff = 1 << started_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
-        CAMPAIGN_TIMEOUT * backoff + self.estimate_election_time(context)
+        let attempt_count = started_count.min(MAX_BACKOFF_EXPONENT + 1);
+        if self.raft.get_role() == RaftRole::PreCandidate {
+            // A pre-vote waits for no sync.
+            let round_trip = self.find_longest_delay(context, |peer| peer.round_trip);
+            return compute_backoff(CAMPAIGN_TIMEOUT, attempt_count) + 2 * round_trip;
+        }
+        let attempt_count = attempt_count.max(self.election.failed_term_count);
+        compute_backoff(CAMPAIGN_TIMEOUT, attempt_count) + self.estimate_election_time(context)
+    }
+
+    /// Covers the live quorum members. One without support counts only if every quorum needs such a member.
+    fn find_longest_delay(&self, context: &ReplicaContext, get_delay: fn(&PeerView) -> Duration) -> Duration {
+        let supports_quorum = self.supports_quorum(context);
+        let peers = self.iter_live_quorum_members(context);
+        peers
+            .filter(|peer| peer.granted_epoch.is_some() || !supports_quorum)
+            .map(get_delay)
+            .max()
+            .unwrap_or_default()
     }
 
     /// The pre-vote and the vote take a round trip each, and a vote can wait for one sync before its own.
     pub(super) fn estimate_election_time(&self, context: &ReplicaContext) -> Duration {
-        let peer_latencies = self.iter_live_quorum_members(context).map(|peer| peer.disk.sync_latency);
-        let sync_latency = peer_latencies.fold(context.view.disk.sync_latency, Duration::max);
-        2 * (sync_latency.min(Duration::from_secs(5)) + self.estimate_round_trip(context))
+        let peer_latency = self.find_longest_delay(context, |peer| peer.disk.sync_latency);
+        // A node with a longer sync is down, so a longer latency is that of a stall that has ended.
+        let sync_latency = peer_latency.max(context.view.disk.sync_latency).min(STALL_TIMEOUT);
+        2 * (sync_latency + self.find_longest_delay(context, |peer| peer.round_trip))
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
 
+use super::pre_votes::PreVotes;
 use crate::ReplicaId;
 use crate::consensus::RaftRole;
 use crate::message::RaftMessage;
@@ -50,6 +51,11 @@ pub(crate) struct Election {
     pub(super) transfer_term: Option<u64>,
     /// A candidate's latest response from each voter. They wait until its own vote is synced.
     pub(super) vote_responses: BTreeMap<ReplicaId, RaftMessage>,
+    pub(super) pre_votes: PreVotes,
+    /// The terms in which this replica has been a candidate or has been asked to vote, since it last heard a leader.
+    pub(super) failed_term_count: u32,
+    /// Two bits for each quorum member, as of the latest reset of the campaign count: whether it is live, and supported.
+    member_states: u64,
 }
 
 impl Election {
@@ -119,8 +125,11 @@ impl Election {
         }
     }
 
-    pub(super) fn reset_campaign_count(&mut self) {
-        if let Phase::Campaigning { started_count, .. } = &mut self.phase {
+    /// Resets the campaign count if `member_states` differs from that of the previous call.
+    pub(super) fn update_member_states(&mut self, member_states: u64) {
+        if std::mem::replace(&mut self.member_states, member_states) != member_states
+            && let Phase::Campaigning { started_count, .. } = &mut self.phase
+        {
             *started_count = 0;
         }
     }

@@ -105,7 +105,10 @@ impl Replica {
     }
 
     fn compute_phase_deadline(&self, context: &ReplicaContext) -> MonotonicTime {
-        context.now.monotonic + PHASE_TIMEOUT + self.estimate_election_time(context)
+        // An optional transfer is not worth a pause of several slow rounds.
+        let is_needed = self.must_transfer(context) || context.view.network_impaired_since.is_some();
+        let frame_delay = if is_needed { 2 * self.get_frame_delay() } else { Duration::ZERO };
+        context.now.monotonic + PHASE_TIMEOUT + self.estimate_election_time(context) + frame_delay
     }
 
     fn enter_transfer_phase(&mut self, phase: TransferPhase) {
@@ -157,9 +160,6 @@ impl Replica {
 
     fn can_transfer_to(&self, context: &ReplicaContext, target: ReplicaId) -> bool {
         let now = context.now.monotonic;
-        let follower = self.find_follower(target);
-        let promise_expiry = follower.and_then(|follower| follower.find_promise_expiry(context));
-        let is_bound = promise_expiry.is_some_and(|expiry| self.is_support_recent(context, expiry, now));
         let peer = context.view.find_live_peer(target.get_node_id());
         let is_stable = peer.is_some_and(|peer| {
             // The shard cannot return before this node's level has fallen, so such transfers cannot starve a copy.
@@ -193,7 +193,7 @@ impl Replica {
                 && is_settled
                 && has_recovered(context, peer, self.get_shard_id(), relieves_overload)
         });
-        is_bound
+        self.is_follower_responsive(context, target)
             && (is_stable || self.must_transfer(context))
             && self.get_follower_state(target).is_up_to_date()
             && !self.raft.has_pending_reconfiguration()

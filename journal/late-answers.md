@@ -1,0 +1,47 @@
+# Retries that keep the attempt in progress
+
+**Problem.** Timeouts came from the round trip of UDP heartbeats, but votes wait in TCP queues. A candidate that timed out became a pre-candidate and discarded the vote that
+arrived next, while it accepted late pre-votes. Above about 1.3 s of frame delay no election ended, and terms rose without limit
+([the bug](bugs/late-votes-restart-election.md)). Any peer's liveness change also reset the backoff, which lowered that threshold to about 150 ms.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Add the probes' delay to the timeout | Rejected by reading. It moves the threshold, and the first probe of an idle link leaves with the request that it should time |
+| Back off further only | Rejected by reading. Each failed term costs two round trips, so a delay of 2 s takes about 20 s |
+| Repeat the vote request in the same term | Rejected by reading. A voter in a later term, or one that has restarted, drops it silently |
+| Return from pre-candidate to candidate when the vote arrives | Rejected. It is a new transition of Raft, which would need its own proof |
+| **Stay a candidate, and ask for the next term's pre-votes meanwhile** | Chosen. One term at every tested delay, up to 2 s in each direction |
+
+## Design
+
+1. A timeout only sends pre-votes. A candidate keeps its role, and leaves its term once a quorum has granted the next one.
+2. A member's answer to a pre-vote waits behind its unsynced vote. Frames keep their order, so a quorum of pre-votes shows that the votes of that quorum were refused or lost.
+3. The replica tallies pre-votes itself, for one term and across repetitions. raft-rs restarted its tally with each request, and counted a grant of the previous term.
+4. Of two replicas whose pre-votes cross, the lower-ranked one withdraws. It now also ignores the grants that are still in flight, which would split the vote. A response does not name its request, so it
+   counts them. Lost requests make it ignore too many, so that ends 5 s after the first withdrawal of a term.
+5. Pre-votes back off to 800 ms, and wait for no sync. Terms back off to 4 s. Only a change of the shard's own members resets the first, and only a leader the second.
+6. Timeouts ignore a member without support while the others are a quorum. A throttled node otherwise slowed the election that replaces it.
+
+Pre-votes keep the short limit because they disturb nothing, and a voter that has just become able to answer should not wait for seconds.
+
+Rounds, appends to standbys, grants of tails, handoff requests and rollback queries share `RetryTimer`, which doubles up to 4 s until that exchange makes progress.
+
+## Safety
+
+Election safety rests on one vote per term, synced before it is sent or counted, on the comparison of logs, and on bindings. None of those changes.
+
+- **A longer candidacy** is an execution with a longer timeout. The candidate's votes are tallied by the same code, after its own vote is synced. Whatever changes its log or term makes it a follower, as before.
+- **A pre-vote** changes no state at its receiver, and promises nothing. A wrong tally can start an election, which bound followers ignore, but cannot win one. The candidate's own request is sent only while it has no unsynced write and may lead.
+- **Starting a term** is the same raft-rs call as before. raft-rs starts no pre-vote while a committed membership change is unapplied. A candidate skips that check, so it starts a term only with all committed entries applied.
+- **A refused pre-vote with a later commit index** reaches a candidate's raft-rs as a refused vote, so that it learns the commit and steps down for a membership change. A refusal never adds to a quorum.
+- **A transfer order** now makes a pre-candidate a follower first. The term and the vote stay, so that equals a pre-vote that was never started.
+- **Delayed answers**, such as the first append of a standby, were always possible in the network.
+
+Liveness does not need ordered frames: reordering can fail a term, and the terms back off.
+
+## Cost
+
+A lost grant, round or query is repeated later than before, by at most the time for which that exchange has already failed, and at most 4 s. A successor that fails during its own
+election can cost the other voter one more pre-vote for each that it had sent. An ordinary failover has the same messages and syncs.
