@@ -9,6 +9,9 @@ use zonemeta_protocol::{
 
 use crate::{FileRecord, ScannedVersion, StoredChange};
 
+/// It exceeds the lag of `resolved_time`, and the difference between correct clocks.
+const MAX_CLOCK_LEAD_MS: u64 = 2000;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ScanProgress {
     /// Where the next page starts. Empty before the first.
@@ -29,6 +32,15 @@ pub struct FeedProgress {
     pub resolved_time: Option<Timestamp>,
     pub change_count: u64,
     pub max_revision: u64,
+}
+
+/// Limits `controller_time`, which follows one wrong clock while a voter is down, by this host's and the shards' times.
+pub fn limit_controller_time(
+    controller_time: Timestamp,
+    local_time: Timestamp,
+    resolved_time: Option<Timestamp>,
+) -> Timestamp {
+    controller_time.min(Timestamp(local_time.max(resolved_time.unwrap_or_default()).0 + MAX_CLOCK_LEAD_MS))
 }
 
 fn describe_malformed_output(expected: &str) -> Error {

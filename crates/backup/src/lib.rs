@@ -16,7 +16,7 @@ mod timeline;
 use zonemeta_protocol::{Error, ErrorCode};
 
 pub use buckets::{BucketRecord, RestoredBucket, resolve_buckets};
-pub use capture::{FeedProgress, ScanProgress};
+pub use capture::{FeedProgress, ScanProgress, limit_controller_time};
 pub use data_files::*;
 pub use join::{JoinedKey, KeyJoin, KeySelection};
 pub use manifest::*;

@@ -192,3 +192,17 @@ fn follow_bytes_that_an_overwrite_has_kept_and_select_a_key_regardless_of_reloca
     assert_eq!(plan_undo(9, 11), Undo::Put(condition, build_record(1, 1, 5, 200).content));
     assert_eq!([plan_undo(10, 30), plan_undo(0, 10)], [Undo::Unselected, Undo::Unselected]);
 }
+
+#[test]
+fn limit_the_controller_time_only_if_both_other_clocks_are_behind_it() {
+    for (local_time, resolved_time, expected) in [
+        (10_000, Some(9000), 12_000),
+        (0, Some(9000), 11_000),
+        (0, Some(89_900), 90_000),
+        (89_900, None, 90_000),
+    ] {
+        let time =
+            limit_controller_time(Timestamp(90_000), Timestamp(local_time), resolved_time.map(Timestamp));
+        assert_eq!(time, Timestamp(expected));
+    }
+}

@@ -14,13 +14,15 @@ use crate::backup::repeat_request;
 use crate::output::print_notice;
 
 pub(super) const DEFAULT_HOLD_S: u64 = 86_400;
+/// A smaller step only delays the next scan by as much.
+const MAX_CLOCK_STEP_MS: u64 = 60_000;
 
 impl BackupJob {
     /// It is due a little early, so that the processes of a job with the same period all start the next scan.
+    /// A start in the future is from a clock that has since been corrected.
     pub(super) fn is_scan_due(&self, plan: &Plan, now: Timestamp) -> bool {
-        now.0
-            >= plan.started_at.0
-                + self.arguments.scan_interval.unwrap_or(plan.hold_duration_s) * 1000 * 15 / 16
+        let interval_ms = self.arguments.scan_interval.unwrap_or(plan.hold_duration_s) * 1000 * 15 / 16;
+        now.0 >= plan.started_at.0 + interval_ms || now.0 + MAX_CLOCK_STEP_MS < plan.started_at.0
     }
 
     /// Returns the backup, whose last generation is the one to write. It has only the manifests of this process's shares.

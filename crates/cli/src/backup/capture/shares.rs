@@ -8,13 +8,13 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{
     BucketRecord, CATALOG_BLOCK, ChangeBlocks, FeedProgress, FileRecord, Generation, Manifest, Plan,
-    append_blocks, compress_block, encode_change_file, format_generation_directory,
+    append_blocks, compress_block, encode_change_file, format_generation_directory, limit_controller_time,
 };
 use zonemeta_client::Options;
 use zonemeta_protocol::{ERA_SHIFT, Error, ErrorCode, GarbageHolds, Partition, Timestamp, codec};
 
 use super::BackupJob;
-use crate::backup::{RETRY_DELAY, repeat_request};
+use crate::backup::{RETRY_DELAY, read_wall_clock, repeat_request};
 use crate::catalog::list_changed_entries;
 
 /// Before compression. A crash loses at most this much of each running scan.
@@ -102,8 +102,12 @@ impl<'a> ShareWriter<'a> {
             reads.buffered(CONCURRENT_FEED_COUNT).try_collect::<Vec<_>>().await?.into_iter().unzip();
         let mut blocks: ChangeBlocks = (0..).zip(blocks).filter(|(_, entries)| !entries.is_empty()).collect();
         // This read follows the changes, so it has every bucket up to the new resolved time.
-        let catalog =
-            if self.index == 0 { Some(self.read_catalog(previous_time, &mut blocks).await?) } else { None };
+        let resolved_time = feeds.iter().map(|feed| feed.resolved_time).max().flatten();
+        let catalog = if self.index == 0 {
+            Some(self.read_catalog(previous_time, resolved_time, &mut blocks).await?)
+        } else {
+            None
+        };
         let file = if blocks.is_empty() {
             None
         } else {
@@ -115,7 +119,8 @@ impl<'a> ShareWriter<'a> {
             manifest.feeds = feeds;
             if let Some((version, time)) = catalog {
                 manifest.catalog_version = version;
-                if manifest.catalog_time == Timestamp(0) {
+                // A time in the future is from a clock that has since been corrected.
+                if manifest.catalog_time == Timestamp(0) || manifest.catalog_time > time {
                     manifest.catalog_time = time;
                 }
             }
@@ -149,13 +154,15 @@ impl<'a> ShareWriter<'a> {
     async fn read_catalog(
         &self,
         changed_after: Timestamp,
+        resolved_time: Option<Timestamp>,
         blocks: &mut ChangeBlocks,
     ) -> Result<(u64, Timestamp)> {
         let (BackupJob { client, timeout, .. }, version) = (self.job, self.manifest.borrow().catalog_version);
         let list_entries =
             async || list_changed_entries(client, Options::with_timeout(*timeout), version).await;
         let entries = repeat_request(*timeout, list_entries).await?;
-        let GarbageHolds { holds, current_time: now, .. } = self.job.list_holds().await?;
+        let GarbageHolds { holds, current_time, .. } = self.job.list_holds().await?;
+        let now = limit_controller_time(current_time, read_wall_clock(), resolved_time);
         // That catalog can lack a bucket whose changes were read before the recovery.
         if holds.iter().any(|hold| hold.hold_id >> ERA_SHIFT > self.plan.hold_id >> ERA_SHIFT) {
             return Err(Error::new(ErrorCode::PreconditionFailed, "the controller was recovered").into());

@@ -7,8 +7,8 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Notify;
-use zonemeta_backup::{Backup, Generation, Plan};
-use zonemeta_protocol::{ErrorCode, HoldState, Timestamp};
+use zonemeta_backup::{Backup, Generation, Plan, limit_controller_time};
+use zonemeta_protocol::{Error, ErrorCode, HoldState, Timestamp};
 
 use super::BackupJob;
 use super::shares::ShareWriter;
@@ -87,8 +87,13 @@ async fn write_manifests(shares: &[ShareWriter<'_>], is_final: bool) -> Result<(
     try_join_all(shares.iter().map(|share| share.write_manifest(is_final))).await.map(drop)
 }
 
+/// Returns `None` if a share has no time yet, or there is no share.
+fn find_resolved_time(shares: &[ShareWriter<'_>]) -> Option<Timestamp> {
+    shares.iter().map(|share| share.manifest.borrow().find_resolved_time()).min().flatten()
+}
+
 fn has_reached(shares: &[ShareWriter<'_>], time: Timestamp) -> bool {
-    shares.iter().all(|share| share.manifest.borrow().find_resolved_time() >= Some(time))
+    shares.is_empty() || find_resolved_time(shares) >= Some(time)
 }
 
 impl GenerationWriter<'_> {
@@ -233,8 +238,7 @@ impl GenerationWriter<'_> {
         let shares = ShareWriter::select_shares(self.job, &generation, |index| {
             self.job.owns_share(index) || generation.manifests[index].find_resolved_time() < Some(scan_time)
         });
-        let end_time = scan_time.max(self.job.list_holds().await?.current_time);
-        self.store_changes(backup, &shares, end_time, true).await.map(|()| Ending::Finished)
+        self.store_changes(backup, &shares, scan_time, true).await.map(|()| Ending::Finished)
     }
 
     /// Of processes that run in turn, the earlier ones can have finished before this generation started.
@@ -250,8 +254,7 @@ impl GenerationWriter<'_> {
         if self.plan.previous_hold_id.is_some() && previous.damage.is_none() {
             // They have appended to the previous generation, so that reaches this round once every process has.
             let shares = ShareWriter::select_shares(self.job, previous, |index| self.job.owns_share(index));
-            let now = self.job.list_holds().await?.current_time;
-            match self.store_changes(backup, &shares, now, false).await {
+            match self.store_changes(backup, &shares, Timestamp(0), false).await {
                 Err(error) if is_gap(&error) => {}
                 result => return result.map(|()| Ending::Finished),
             }
@@ -264,18 +267,34 @@ impl GenerationWriter<'_> {
         Ok(Ending::Finished)
     }
 
-    /// Returns once the stored manifests of `shares` have the changes up to `end_time`.
+    /// Returns once the stored manifests of `shares` have the changes up to the present, and at least to `min_time`.
     async fn store_changes(
         &self,
         backup: &Backup,
         shares: &[ShareWriter<'_>],
-        end_time: Timestamp,
+        min_time: Timestamp,
         is_final: bool,
     ) -> Result<()> {
+        let (mut now, local_time) = (self.job.list_holds().await?.current_time, read_wall_clock());
+        let mut deadline = Instant::now() + self.job.timeout;
         loop {
             let is_caught_up = self.append_changes(shares).await?;
+            let resolved_time = find_resolved_time(shares);
+            if is_caught_up {
+                now = limit_controller_time(now, local_time, resolved_time);
+            } else {
+                deadline = Instant::now() + self.job.timeout;
+            }
+            let end_time = now.max(min_time);
             let is_last = has_reached(shares, end_time);
             if is_caught_up && !is_last {
+                if Instant::now() > deadline {
+                    let message = format!(
+                        "the changes end at {}; expected {end_time}, so a shard is unavailable or a clock was wrong",
+                        resolved_time.unwrap_or_default()
+                    );
+                    return Err(Error::new(ErrorCode::RetryLater, message).into());
+                }
                 tokio::time::sleep(RETRY_DELAY).await;
                 continue;
             }

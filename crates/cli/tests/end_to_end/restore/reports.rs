@@ -166,3 +166,26 @@ fn delete_unfinished_writes_with_their_generation() {
     fixture.run_command("backup").expect_success();
     assert!(!fixture.get_path("00000001").exists());
 }
+
+#[test]
+fn complete_a_generation_that_started_under_a_clock_that_was_ahead() {
+    let fixture = Fixture::start();
+    fixture.run_process(2, 0, "");
+    let future_time =
+        json!(zonemeta_protocol::Timestamp(jiff::Timestamp::now().as_millisecond() as u64 + 86_400_000));
+    let manifest_path = fs::read_dir(fixture.get_path("00000001/progress/0"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .max();
+    for (path, field) in
+        [(fixture.get_path("00000001/plan.json"), "started_at"), (manifest_path.unwrap(), "catalog_time")]
+    {
+        let mut document: Value = decode_document(field, &fs::read(&path).unwrap()).unwrap();
+        document[field] = future_time.clone();
+        fs::write(path, encode_document(&document)).unwrap();
+    }
+    assert_eq!(fixture.run_command("backup").expect_json()["is_complete"], true);
+    fixture.run_command("backup").expect_success();
+    assert!(fixture.get_path("00000002").exists());
+    fixture.check_restore();
+}
