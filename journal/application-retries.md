@@ -56,3 +56,21 @@ If every client is starved, priority only lengthens the queue. In the model that
   No answer can slow a caller that starts calls on a schedule. HTTP/2's limit of concurrent streams could serve as a credit, and was not tried.
 - `RetryPolicy::Immediate` collapses on a congested network again, as it did before the entry node. Nodes keep the relay over two hops for clients of release 0.3.0.
 - A [lasting, varying delay](bugs/varying-delay-closes-window.md) still closes the window: 11.9 s instead of 16.9.
+
+## Where the packets of gRPC callers go
+
+`congestion-application.toml --proxies 3 --grpc` on three cores, from `ss -ti` in the testbed's namespace, in one run. The network carries 12,000 packets/s, and 900 operations/s are offered in both columns.
+
+| Packets per second | Before the surge | 9 to 13 s after it, when nothing succeeds |
+|---|--:|--:|
+| Callers to proxies: data; bare acknowledgements | 2,290; 880 | 3,310; 2,140 |
+| Proxies to callers: data; bare acknowledgements | 1,000; 1,370 | 2,510; 2,640 |
+| Between proxies and nodes | 1,880 | 170 |
+| Between nodes, with heartbeats | 3,990 | 1,250 |
+| Round trip | 3 to 17 ms | 300 to 430 ms |
+
+The cluster's own traffic falls to a quarter. The callers' 3,600 calls per second sustain the queue, at three packets each. A call needs three round trips within its 500 ms, so none succeeds, and each is made four times.
+
+By arithmetic, no change of the answers ends that. An immediate rejection that carries the acknowledgement costs 2.25 packets per call, and no answer at all 2.5, because the kernel acknowledges the request and its cancellation.
+That leaves at most 3,900 packets/s for a cluster that sent 4,700 at a round trip of 90 to 190 ms. Only fewer calls help, so the server would have to lower HTTP/2's `SETTINGS_MAX_CONCURRENT_STREAMS` to zero for a while.
+That was not built: hyper sets the limit only at the handshake.
