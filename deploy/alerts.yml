@@ -64,6 +64,10 @@ groups:
         expr: increase(zonemeta_damage_incidents_total[1h]) > 0 or zonemeta_damaged_ranges > 0
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} has returned damaged blocks."}
+      - alert: ZonemetaFailedReplicas
+        expr: zonemeta_failed_replicas > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value }} failed replicas."}
       - alert: ZonemetaRepeatedElections
         expr: sum(increase(zonemeta_elections_total[10m])) - sum(increase(zonemeta_transfers_total[10m])) > sum(zonemeta_leaders)
         labels: {severity: warning}

@@ -526,6 +526,10 @@ impl StateMachine for ControlMachine {
         Ok(())
     }
 
+    fn get_replicated_version(&self) -> u32 {
+        self.cluster_version
+    }
+
     fn get_unreported_count(&self) -> usize {
         self.planning.unreported_count
     }

@@ -106,7 +106,10 @@ pub(crate) fn read_file_with_format<T: DeserializeOwned>(
     let bytes = fs.read_file(path)?;
     let (_, body) = bytes
         .split_first_chunk()
-        .filter(|(checksum, body)| u32::from_le_bytes(**checksum) == crc32fast::hash(body))
+        // Four zeros are the checksum of nothing.
+        .filter(|(checksum, body)| {
+            !body.is_empty() && u32::from_le_bytes(**checksum) == crc32fast::hash(body)
+        })
         .ok_or_else(|| StorageError::Corruption(format!("{} fails its checksum", path.display())))?;
     let (version, encoded_value): (u32, _) = codec::decode_prefix(body)?;
     if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {

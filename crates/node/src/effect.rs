@@ -157,10 +157,14 @@ impl Completion {
     }
 }
 
-/// Returns `None` if the job has read a damaged block.
+/// Returns `None` if the job has read a damaged block or an undecodable row.
 pub(crate) fn catch_damage<T>(result: StorageResult<T>) -> StorageResult<Option<T>> {
     match result {
         Err(StorageError::DamagedRows(_)) => Ok(None),
+        Err(error @ StorageError::Undecodable(_)) => {
+            tracing::error!(%error, "failing a read");
+            Ok(None)
+        }
         result => result.map(Some),
     }
 }

@@ -1,11 +1,12 @@
 //! The settings of a node.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use zonemeta_memory::MemoryPool;
-use zonemeta_protocol::{ClusterId, ClusterMap, NodeId, NodeInfo, WIRE_VERSION};
+use zonemeta_protocol::{ClusterId, ClusterMap, NodeId, NodeInfo, ShardId, WIRE_VERSION};
 use zonemeta_replication::ReplicationSettings;
 use zonemeta_storage::LogOptions;
 
@@ -49,6 +50,8 @@ pub struct NodeSettings {
     pub round_cost: usize,
     /// From this latency on, [`crate::Worker::take_slow_requests`] reports a request.
     pub slow_request_threshold: Duration,
+    /// The shards whose replicas start in quarantine.
+    pub quarantined_shards: BTreeSet<ShardId>,
     pub log: LogOptions,
     pub replication: ReplicationSettings,
 }
@@ -83,6 +86,7 @@ impl NodeSettings {
             busy_message_count: 150,
             round_cost: 1024,
             slow_request_threshold: NodeSettings::DEFAULT_SLOW_REQUEST_THRESHOLD,
+            quarantined_shards: BTreeSet::new(),
             log: LogOptions::default(),
             replication: ReplicationSettings::default(),
         }

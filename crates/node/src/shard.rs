@@ -9,7 +9,7 @@ use zonemeta_replication::row_sizes::estimate_range_bytes;
 use zonemeta_replication::{
     ConfirmationRound, LeaderHint, LifecycleLag, ReadOutput, Replica, ReplicaContext, ReplyId, RoundStatus,
 };
-use zonemeta_storage::StorageResult;
+use zonemeta_storage::{StorageError, StorageResult};
 
 use crate::admission::{Arrival, Caller, EffectBuffer, TARGET_QUEUE_DELAY};
 use crate::redirect::check_range;
@@ -69,6 +69,8 @@ pub(crate) struct Shard {
     pub is_dirty: bool,
     /// In cached gets, with exponential decay.
     pub recent_work: u64,
+    /// Whether a service has had a [`Service::row_error`].
+    has_row_error: bool,
 }
 
 impl Shard {
@@ -81,6 +83,7 @@ impl Shard {
             unconfirmed: VecDeque::new(),
             is_dirty: false,
             recent_work: 0,
+            has_row_error: false,
         }
     }
 
@@ -115,7 +118,18 @@ impl Shard {
             && self.service.as_ref().is_none_or(is_idle)
     }
 
+    /// Whether the replica is quarantined, or has had a row error in this process.
+    pub fn has_failed(&self) -> bool {
+        self.has_row_error || self.replica.is_quarantined()
+    }
+
     fn drop_stale_service(&mut self, effect_buffer: &mut EffectBuffer) {
+        if let Some(Service { id, row_error: Some(reason), .. }) = &self.service {
+            let shard_id = self.replica.get_descriptor().id.0;
+            tracing::error!(shard_id, reason, "rejecting the shard's requests in progress because of a row");
+            self.has_row_error = true;
+            self.restart_service(effect_buffer, *id);
+        }
         let term = self.replica.get_serving_term();
         if let Some(mut service) = self.service.take_if(|service| Some(service.term) != term) {
             service.reject_callers(effect_buffer);
@@ -260,7 +274,7 @@ impl Shard {
         let is_active =
             !self.replica.is_transferring() && self.replica.is_serving(context, context.now.monotonic);
         let Some(service) = self.service.as_mut().filter(|_| is_active) else { return Ok(()) };
-        service.call_machine(context, &self.replica, effect_buffer, |machine, machine_context| {
+        service.try_call_machine(context, &self.replica, effect_buffer, |machine, machine_context| {
             machine.set_under_replicated(!self.replica.are_voters_caught_up(context));
             machine.handle_tick(machine_context)
         })
@@ -335,7 +349,7 @@ impl Shard {
                     self.replica.estimate_queue_delay(context, commit_delay, TARGET_QUEUE_DELAY);
                 effect_buffer.mutation_bytes.finish_sample(sample, queue_delay);
             }
-            service.call_machine(context, &self.replica, effect_buffer, |machine, machine_context| {
+            service.try_call_machine(context, &self.replica, effect_buffer, |machine, machine_context| {
                 (0..proposal_count).try_for_each(|_| machine.handle_applied(machine_context))
             })?;
         }
@@ -345,7 +359,10 @@ impl Shard {
         if let (None, Some(term)) = (&self.service, self.replica.get_serving_term())
             && self.replica.get_applied_index() >= self.service_start_index
         {
-            self.service = Some(Service::new(node, context.now.monotonic, &self.replica, term)?);
+            match Service::new(node, context.now.monotonic, &self.replica, term) {
+                Err(StorageError::Undecodable(reason)) => self.replica.enter_quarantine(context, &reason),
+                result => self.service = Some(result?),
+            }
         }
         self.serve_confirmed_requests(context, effect_buffer)
     }

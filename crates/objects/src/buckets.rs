@@ -66,10 +66,16 @@ impl ObjectMachine {
     }
 
     /// Call for a signed write with versioning. The catalog signs settings only after every shard has them, so the write
-    /// adds nothing unless recoveries of both have lost the update.
-    pub(crate) fn merge_signed_versioning(&mut self, bucket_id: BucketId, stripes: Stripes) {
+    /// adds nothing unless recoveries of both have lost the update. No update precedes [`Feature::BucketSettings`].
+    pub(crate) fn merge_signed_versioning(
+        &mut self,
+        cluster_version: u32,
+        bucket_id: BucketId,
+        stripes: Stripes,
+    ) {
         let reconciled = &self.buckets.reconciled.value;
         if reconciled.shard_era > 0
+            && Feature::BucketSettings.is_enabled(cluster_version)
             && reconciled.may_be_reopened(bucket_id)
             && self
                 .buckets

@@ -14,7 +14,7 @@ pub(crate) fn hash_write(condition: Condition, mutation: &Mutation) -> RequestDi
             let bytes = codec::encode_stored(&(false, condition, mutation));
             hash_bytes(&bytes[..bytes.len() - 1], true)
         }
-        _ => hash_bytes(&codec::encode_stored(&(false, condition, mutation)), false),
+        _ => hash_bytes(&codec::encode_hashed(&(false, condition, mutation)), false),
     }
 }
 

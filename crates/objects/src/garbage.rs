@@ -207,7 +207,7 @@ fn take_reply(page: &mut DueGarbage, form: GarbageForm) -> StorageResult<Reply> 
     let entries = rows.into_iter().map(|row| {
         let position = row.position.clone();
         row.into_garbage_entry().ok_or_else(|| {
-            StorageError::Corruption(format!("garbage row {position:?} does not hold a UTF-8 key"))
+            StorageError::Undecodable(format!("garbage row {position:?} does not hold a UTF-8 key"))
         })
     });
     Ok(Reply::Scan(ScanResponse {

@@ -320,7 +320,15 @@ impl ObjectMachine {
         reply_id: ReplyId,
         request: ShardRequest,
     ) -> StorageResult<()> {
+        let has_epochs = Feature::RecoveryEpochs.is_enabled(context.cluster_version);
         match request {
+            // The controller can know of the upgrade before this node, and repeats both requests.
+            ShardRequest::EnterEpoch { .. } if !has_epochs => {
+                context.effects.responses.push((reply_id, Ok(Reply::Done)))
+            }
+            ShardRequest::Reconcile(request) if request.epoch.is_some() && !has_epochs => {
+                context.effects.responses.push((reply_id, Ok(Reply::Done)))
+            }
             ShardRequest::EnterEpoch { epoch, .. } => self.commit_epoch(context, reply_id, epoch),
             ShardRequest::Reconcile(request) => self.reconcile_buckets(context, reply_id, *request),
             ShardRequest::SetRetention(request) => self.set_retention(context, reply_id, *request),
@@ -371,7 +379,7 @@ impl ObjectMachine {
                 }
                 let is_signed = signature == expected || is_initializing;
                 if is_signed && is_versioned {
-                    self.merge_signed_versioning(bucket_id, signature.stripes);
+                    self.merge_signed_versioning(context.cluster_version, bucket_id, signature.stripes);
                 }
                 let (mutation, hold_id) = match mutation {
                     Mutation::Restore { hold_id, content } => (Mutation::Put(*content), Some(hold_id)),

@@ -185,7 +185,7 @@ impl ObjectScan<'_> {
                 let part = rows::decode_part(value)?;
                 part.locations.iter().for_each(|location| visit_volume(location.volume_id));
                 let upload_id = suffix.first_chunk().ok_or_else(|| {
-                    StorageError::Corruption(format!("part row key {row_key:?} has no upload ID"))
+                    StorageError::Undecodable(format!("part row key {row_key:?} has no upload ID"))
                 })?;
                 (RowContent::Part { upload_id: u64::from_be_bytes(*upload_id), part }, None)
             }

@@ -60,7 +60,7 @@ fn split_row(value: &[u8]) -> StorageResult<(&[u8], &[u8], Trailer)> {
     let body = &value[..value.len() - length + remainder.len()];
     let StoredDigest::InExtension(extension_bytes) = trailer.digest else { return Ok((body, &[], trailer)) };
     let record_length = body.len().checked_sub(extension_bytes as usize).ok_or_else(|| {
-        StorageError::Corruption(format!(
+        StorageError::Undecodable(format!(
             "record extension has {extension_bytes} bytes; expected at most {}",
             body.len()
         ))
@@ -153,7 +153,7 @@ impl<'a> RecordRow<'a> {
             StoredDigest::Put => Condition::None,
             StoredDigest::PutIfAbsent => Condition::IfAbsent,
             StoredDigest::InExtension(_) => {
-                return Err(StorageError::Corruption("record extension has no request digest".into()));
+                return Err(StorageError::Undecodable("record extension has no request digest".into()));
             }
         };
         Ok(digest::hash_put(condition, &self.packed.decode_content()?))

@@ -169,7 +169,7 @@ pub(crate) fn decode_garbage_time_ms(value: &[u8]) -> StorageResult<u64> {
 
 pub(crate) fn decode_outcome_key_uuid(key: &[u8]) -> StorageResult<Uuid> {
     let uuid = key.last_chunk().ok_or_else(|| {
-        StorageError::Corruption(format!("outcome row key is truncated to {} bytes", key.len()))
+        StorageError::Undecodable(format!("outcome row key is truncated to {} bytes", key.len()))
     })?;
     Ok(Uuid::from_bytes(*uuid))
 }

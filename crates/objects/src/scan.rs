@@ -303,7 +303,7 @@ fn decode_object_key<'a>(row_key: &[u8], buffer: &'a mut Vec<u8>) -> StorageResu
     buffer.clear();
     buffer.extend(encoded_key.iter().map(|byte| byte.wrapping_sub(1)));
     str::from_utf8(buffer)
-        .map_err(|_| StorageError::Corruption(format!("row key {row_key:?} does not hold a UTF-8 key")))
+        .map_err(|_| StorageError::Undecodable(format!("row key {row_key:?} does not hold a UTF-8 key")))
 }
 
 pub(crate) fn find_common_prefix_length(request: &ScanRequest, key: &str) -> Option<usize> {

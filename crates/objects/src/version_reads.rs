@@ -128,7 +128,7 @@ pub fn decode_version_row(row_key: &[u8], value: &[u8]) -> StorageResult<(Bucket
         Some((bucket_id, decode_key(remainder.split(|&byte| byte == 0).next()?)?))
     });
     let (bucket_id, key) =
-        name.ok_or_else(|| StorageError::Corruption(format!("the row key {row_key:?} is malformed")))?;
+        name.ok_or_else(|| StorageError::Undecodable(format!("the row key {row_key:?} is malformed")))?;
     Ok((
         bucket_id,
         ObjectVersion { is_latest: row_key[0] == RECORD_FAMILY, ..decode_version(key, value, true)? },

@@ -3,6 +3,7 @@
 mod common;
 
 use common::*;
+use zonemeta_objects::rows::BUCKET_FAMILY;
 use zonemeta_protocol::BucketState::{Deleted, Fenced};
 use zonemeta_protocol::*;
 
@@ -166,6 +167,21 @@ fn adopt_versioning_from_signed_write_if_shard_and_controller_have_lost_it() {
     assert_eq!(count_requests_for_catalog(&mut shard), 1);
     let report = send_page(&mut shard, 1, DescriptorPage::default());
     assert_eq!(report.newer_settings, [(LAYOUT.bucket_id, BucketSettings { generation: 0, ..VERSIONED })]);
+}
+
+/// Release 0.3.0 leaves a recovered shard in this state for good.
+#[test]
+fn store_no_settings_from_signed_write_at_version_6() {
+    let mut shard = Shard::new();
+    recover_shard(&mut shard);
+    send_page(&mut shard, 1, DescriptorPage::default());
+    shard.cluster_version = MIN_WIRE_VERSION;
+    let uuid = shard.generate_uuid();
+    get_version(shard.execute_request(set_bucket_properties(build_put("key", uuid, &[]), 0, true)));
+    let has_settings = |value: &Vec<u8>| {
+        BucketDescriptor::decode_row(value).is_ok_and(|(_, stored)| !stored.has_only_status())
+    };
+    assert!(!shard.list_rows(BUCKET_FAMILY).iter().any(has_settings));
 }
 
 #[test]

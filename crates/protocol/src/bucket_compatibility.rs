@@ -1,7 +1,7 @@
 //! Translates between descriptors and the messages and rows of 0.3.0, which hold only a bucket's status.
 //!
-//! Whatever those can express is still sent and stored in their form. Only the features of cluster version 7 produce
-//! anything else, so no caller needs to know that version.
+//! Whatever those can express is still sent and stored in their form. Anything else requires cluster version 7,
+//! and a leader proposes no such row before that.
 
 use crate::codec::{self, DecodeError, Tagged};
 use crate::{

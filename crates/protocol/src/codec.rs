@@ -11,7 +11,7 @@ use std::convert::Infallible;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::stored::{Stored, encode_stored, encode_stored_into};
+pub use self::stored::{Stored, detect_tagged_rows, encode_hashed, encode_stored, encode_stored_into};
 pub use self::tagged::*;
 pub(crate) use self::truncation::{deserialize_metadata, deserialize_truncated};
 

@@ -24,6 +24,8 @@ pub const SUPPORTED_VERSIONS: RangeInclusive<u32> = MIN_WIRE_VERSION..=WIRE_VERS
 pub enum Feature {
     /// Follows the wire version of a connection's other end, not the cluster version.
     TaggedMessages,
+    /// Release 0.3.0 abandons its disk if it reads one.
+    TaggedRows,
     /// Release 0.3.0 decodes such a membership, but its rollback check trusts a restored member of the same zone.
     SameZoneStandbys,
     /// Release 0.3.0 asserts that no learner is added before a promotion is confirmed.

@@ -50,7 +50,9 @@ pub use membership::ReplicaId;
 pub use message::ShardMessage;
 pub use range_claims::RangeClaims;
 pub use repair::RepairPacer;
-pub use replica::{ChildReplica, ConfirmationRound, JobOutput, LeaderHint, Replica, RoundStatus};
+pub use replica::{
+    ChildReplica, ConfirmationRound, JobOutput, LeaderHint, Replica, RoundStatus, find_running_shard,
+};
 pub use replica_rows::{create_initial_replicas, has_replicas};
 pub use rollback::{
     BootMarker, ProtectionRecords, ReplicaIterator, RollbackChecks, RollbackProtection, ShardChecks,

@@ -246,10 +246,10 @@ impl Membership {
     }
 
     /// A leader plans `change` on the membership to which every replica applies it.
-    pub fn assert_applicable(&self, change: MembershipChange) {
+    pub fn is_applicable(&self, change: MembershipChange) -> bool {
         let has_role = |id, role| self.find_member(id).is_some_and(|member| member.role == role);
         let is_settled = !self.is_joint() && self.promotion.is_none();
-        let is_applicable = match change {
+        match change {
             MembershipChange::AddLearner { .. } => !self.is_joint(),
             MembershipChange::RemoveLearner(id) => is_settled && has_role(id, Role::Learner),
             MembershipChange::EnterJoint { learner, voter } => {
@@ -264,8 +264,7 @@ impl Membership {
                 self.get_standby_phase().is_some_and(|phase| phase as u8 + 1 == next as u8)
             }
             MembershipChange::RemoveStandbys => !self.standbys.is_empty() && !self.are_standbys_voting(),
-        };
-        assert!(is_applicable, "{change:?} does not apply to {self:?}");
+        }
     }
 
     pub fn assert_invariants(&self) {

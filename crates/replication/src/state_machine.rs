@@ -96,7 +96,7 @@ impl MachineContext<'_> {
 
 /// Except in `handle_applied`, the engine holds exactly the proposals that were reported as applied.
 ///
-/// An error from any method stops the node.
+/// [`zonemeta_storage::StorageError::Undecodable`] from any method drops the machine. Any other error stops the node.
 pub trait StateMachine: Send {
     /// Called only for a leader. Its answer is sent only if a commit or a round has confirmed that since `request`
     /// arrived, so any applied state from now on is a linearizable answer.
@@ -146,6 +146,11 @@ pub trait StateMachine: Send {
     /// the machine.
     fn prepare_split(&mut self, _context: &mut MachineContext<'_>, _start: &Position) -> bool {
         true
+    }
+
+    /// Returns the cluster version in the machine's own rows, which its node may not have stored yet.
+    fn get_replicated_version(&self) -> u32 {
+        0
     }
 
     /// Returns how many shards have recently had no leader that reports to this machine.

@@ -101,7 +101,9 @@ fn open_superseded_file(path: &Path, problems: &mut Vec<String>) -> StorageResul
         salvage.engine.write(&[batch])
     });
     match result {
-        Err(StorageError::Corruption(reason)) if batch_count > 0 => problems.push(reason),
+        Err(StorageError::Corruption(reason) | StorageError::Undecodable(reason)) if batch_count > 0 => {
+            problems.push(reason)
+        }
         result => result?,
     }
     Ok(salvage)

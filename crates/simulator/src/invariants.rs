@@ -93,6 +93,9 @@ impl World {
         self.check_maps()?;
         let members = self.machines.iter().filter_map(|machine| machine.get_member());
         let workers = members.flat_map(|member| &member.workers);
+        if workers.clone().any(|thread| thread.worker.has_failed_replica()) {
+            return Err("a replica is quarantined, or has a row that the cluster version cannot read".into());
+        }
         let mut inspections: Vec<_> = workers.flat_map(|thread| thread.worker.inspect_replicas()).collect();
         inspections
             .extend((0..self.machines.len()).filter_map(|node| self.find_migrating_replica(node).cloned()));

@@ -11,6 +11,10 @@ pub enum StorageError {
     /// has the block's keys, whose rows the node fetches from its peers.
     #[error("damaged rows in {0}")]
     DamagedRows(String),
+    /// Data with a valid checksum cannot be decoded. It was written like that, probably on every replica, so the node keeps
+    /// its disk. Only the read or the shard that needs the data fails, or else the node stops.
+    #[error("undecodable data: {0}")]
+    Undecodable(String),
     /// The data was written in a format that this build does not read. The node stops and changes nothing.
     #[error("unsupported format: {0}")]
     UnsupportedFormat(String),
@@ -47,7 +51,7 @@ impl StorageError {
 
 impl From<DecodeError> for StorageError {
     fn from(error: DecodeError) -> StorageError {
-        StorageError::Corruption(error.to_string())
+        StorageError::Undecodable(error.to_string())
     }
 }
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use futures_util::future;
-use zonemeta_protocol::{Error, NodeId, NodeInfo, RecoveryEpoch, RecoveryFence, Reply, RequestBody, ShardId};
+use zonemeta_protocol::{
+    ClusterMap, Error, NodeId, NodeInfo, RecoveryEpoch, RecoveryFence, Reply, RequestBody, ShardId,
+};
 
 use super::{RecoveryDecision, RecoveryPlanner, ShardDecision, describe_failure, format_node_ids};
 
@@ -48,8 +50,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
     /// Raises the epoch of the next fence above the versions of an unknown bucket whose floor is at most `max_floor`.
     pub fn exceed_floor(&mut self, max_floor: u64) {
         if max_floor > 0 {
-            self.epoch.0 =
-                self.epoch.0.saturating_add(RecoveryEpoch::from_version(max_floor).0).saturating_add(1);
+            self.epoch = add_floor_to_epoch(self.epoch, &self.map, max_floor);
         }
     }
 
@@ -138,5 +139,24 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         decisions.retain(|(id, _)| !stopped_ids.contains(id));
         decisions.splice(..0, final_decisions);
         Ok(decisions)
+    }
+}
+
+/// `epoch` can include the same floor already, so the floor is added to the bound of a bucket without one.
+fn add_floor_to_epoch(epoch: RecoveryEpoch, map: &ClusterMap, max_floor: u64) -> RecoveryEpoch {
+    let first = RecoveryEpoch::find_first(map, []).map_or(u8::MAX, |first| first.0);
+    epoch.max(RecoveryEpoch(first.saturating_add(RecoveryEpoch::from_version(max_floor).0).saturating_add(1)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_floor_once_whether_or_not_the_nodes_know_it() {
+        for known_epoch in [2, 130] {
+            let epoch = add_floor_to_epoch(RecoveryEpoch(known_epoch), &ClusterMap::default(), 1 << 52);
+            assert_eq!(epoch, RecoveryEpoch(131), "known_epoch={known_epoch}");
+        }
     }
 }

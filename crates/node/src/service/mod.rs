@@ -13,13 +13,13 @@ use zonemeta_controller::ControlMachine;
 use zonemeta_objects::{ObjectMachine, ObjectSettings};
 use zonemeta_protocol::{
     DiskFullness, Feature, Flow, HoldCounts, MonotonicTime, Now, Reconfiguration, Rejection, Reply,
-    RetentionPeriods, ShardChange, ShardId, ShardRequest,
+    RetentionPeriods, ShardChange, ShardId, ShardRequest, codec,
 };
 use zonemeta_replication::{
     LifecycleLag, MachineContext, MachineEffects, MedianClock, ReadOutput, Replica, ReplicaContext, ReplyId,
     StateMachine,
 };
-use zonemeta_storage::StorageResult;
+use zonemeta_storage::{StorageError, StorageResult};
 
 use self::split::{ProposedSplit, SplitRequest};
 pub(crate) use self::unconfirmed::Confirmation;
@@ -64,6 +64,9 @@ pub(crate) struct Service {
     /// The median clock, and the fullest disk of a voter. A round's requests share one time, and one lookup
     /// of these in the liveness view.
     voter_summary: Option<(Now, MedianClock, DiskFullness)>,
+    /// Set once the machine has read an undecodable row, or encoded one that the cluster version does not permit. It
+    /// proposes nothing afterwards, and its shard replaces it.
+    pub row_error: Option<String>,
 }
 
 impl Service {
@@ -119,6 +122,7 @@ impl Service {
             split_requests: VecDeque::new(),
             proposed_split: None,
             voter_summary: None,
+            row_error: None,
         })
     }
 
@@ -182,7 +186,7 @@ impl Service {
                 self.load.record_request(context.now.monotonic, &request);
                 effect_buffer.sampler.record_request(context.now.monotonic, flow, &request);
                 self.current_flow = Some(flow);
-                return self.call_machine(context, replica, effect_buffer, |machine, machine_context| {
+                return self.try_call_machine(context, replica, effect_buffer, |machine, machine_context| {
                     machine.handle_request(machine_context, reply_id, request)?;
                     // The next tick may be after the timeout.
                     if queue_deadline <= context.now.monotonic {
@@ -214,14 +218,15 @@ impl Service {
         }
         match output.downcast() {
             Ok(request) => self.split_requests.push_back(*request),
-            Err(output) => {
-                self.call_machine(context, replica, effect_buffer, |machine, machine_context| {
-                    match output.downcast::<FailedRead>() {
-                        Ok(failed) => machine.handle_failed_read(machine_context, failed.0, failed.1),
-                        Err(output) => machine.handle_read_output(machine_context, output),
-                    }
-                })?
-            }
+            Err(output) => self.try_call_machine(
+                context,
+                replica,
+                effect_buffer,
+                |machine, machine_context| match output.downcast::<FailedRead>() {
+                    Ok(failed) => machine.handle_failed_read(machine_context, failed.0, failed.1),
+                    Err(output) => machine.handle_read_output(machine_context, output),
+                },
+            )?,
         }
         Ok(())
     }
@@ -261,15 +266,31 @@ impl Service {
         effect_buffer: &mut EffectBuffer,
     ) {
         // After a split, a row change might belong to the child.
-        let may_propose = self.proposed_split.is_none();
+        let may_propose = self.proposed_split.is_none() && self.row_error.is_none();
         while let Some(proposal) =
             self.call_machine(context, replica, effect_buffer, |machine, machine_context| {
                 if may_propose { machine.take_proposal(machine_context) } else { None }
             })
+            && self.row_error.is_none()
         {
             replica.propose_changes(&proposal);
             self.proposal_samples.push_back(effect_buffer.mutation_bytes.start_sample(context.now.monotonic));
         }
+    }
+
+    /// Like [`Service::call_machine`]. An undecodable row sets `row_error`, and does not stop the node.
+    pub fn try_call_machine(
+        &mut self,
+        context: &ReplicaContext,
+        replica: &Replica,
+        effect_buffer: &mut EffectBuffer,
+        call: impl FnOnce(&mut dyn StateMachine, &mut MachineContext<'_>) -> StorageResult<()>,
+    ) -> StorageResult<()> {
+        match self.call_machine(context, replica, effect_buffer, call) {
+            Err(StorageError::Undecodable(reason)) => self.row_error = Some(reason),
+            result => result?,
+        }
+        Ok(())
     }
 
     /// Runs `call` and passes on the machine's effects.
@@ -295,7 +316,14 @@ impl Service {
             engine: &context.engine,
             effects: &mut self.machine_effects,
         };
-        let result = call(&mut *self.machine, &mut machine_context);
+        let (result, has_tagged_rows) =
+            codec::detect_tagged_rows(|| call(&mut *self.machine, &mut machine_context));
+        if has_tagged_rows {
+            let version = machine_context.cluster_version.max(self.machine.get_replicated_version());
+            if let Err(error) = Feature::TaggedRows.check_enabled(version, "a tagged row") {
+                self.row_error = Some(error.message);
+            }
+        }
         if machine_context.written_bytes > 0 {
             replica.charge_space_grants(context, machine_context.written_bytes);
         }

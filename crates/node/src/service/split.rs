@@ -89,6 +89,9 @@ impl Service {
                         return self.split_requests.push_front(request);
                     }
                     self.propose_changes(context, replica, effect_buffer);
+                    if self.row_error.is_some() {
+                        return replica.resume_standbys();
+                    }
                     let log_index = replica.propose_split(child_id, start.clone());
                     self.proposed_split = Some(ProposedSplit { log_index, start: start.clone() });
                 }

@@ -169,7 +169,12 @@ impl Worker {
             control: ControlLink::default(),
             version_change: Default::default(),
         };
-        worker.update_all_shards(|_, _| ());
+        let node = worker.node.clone();
+        worker.update_all_shards(|replica, context| {
+            if node.settings.quarantined_shards.contains(&replica.get_descriptor().id) {
+                replica.enter_quarantine(context, "it has made the previous processes panic");
+            }
+        });
         worker
     }
 

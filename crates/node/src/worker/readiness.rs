@@ -37,7 +37,10 @@ impl Worker {
         self.update_expected_peers();
         for (&shard_id, shard) in &self.shards {
             let may_vote = shard.replica.is_voter() || self.may_be_promoted(&shard.replica);
-            if may_vote && shard.replica.has_caught_up_since_start(&self.context) {
+            // One quarantined replica must not take the node out of service.
+            if may_vote && shard.replica.has_caught_up_since_start(&self.context)
+                || shard.replica.is_quarantined()
+            {
                 self.readiness.established_voters.insert(shard_id, shard.replica.get_replica_id());
             }
         }

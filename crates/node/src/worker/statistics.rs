@@ -50,6 +50,8 @@ pub struct WorkerStatistics {
     /// The key spans that wait for repair, and how often the worker has found damage.
     pub damaged_span_count: u64,
     pub damage_incident_count: u64,
+    /// Replicas that are quarantined, or whose state machine has failed because of a row since the start.
+    pub failed_replica_count: u64,
 }
 
 impl Worker {
@@ -57,6 +59,11 @@ impl Worker {
     #[inline]
     pub fn take_slow_requests(&mut self) -> Option<SlowRequests> {
         self.effect_buffer.slow_requests.requests.take()
+    }
+
+    /// See [`WorkerStatistics::failed_replica_count`].
+    pub fn has_failed_replica(&self) -> bool {
+        self.shards.values().any(Shard::has_failed)
     }
 
     pub fn get_statistics(&self) -> WorkerStatistics {
@@ -109,6 +116,7 @@ impl Worker {
             rejection_counts: self.effect_buffer.rejection_counts,
             damaged_span_count: self.damage.span_count as u64,
             damage_incident_count: self.damage.incident_count,
+            failed_replica_count: count_shards(&Shard::has_failed),
             disk_space: self.duties.as_ref().and_then(|duties| duties.space.find_measurement()),
         }
     }

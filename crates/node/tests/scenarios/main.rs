@@ -17,6 +17,7 @@ mod discovery;
 mod down_nodes;
 mod drain;
 mod elections;
+mod failed_replicas;
 mod flow_control;
 mod full_disks;
 mod harness;

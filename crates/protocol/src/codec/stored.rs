@@ -1,9 +1,11 @@
 //! Separates the types that may be stored from those that are only transmitted.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::tagged::HAS_TAGGED_VALUE;
 use crate::{
     BucketDescriptor, BucketId, BucketInfo, BucketState, BucketStatus, CatalogEntry, ClusterMap,
     ClusterSettings, Condition, DeletionPhase, DiskId, EpochStatus, Mutation, NodeId, ObjectContent, Part,
@@ -16,12 +18,35 @@ use crate::{
 pub trait Stored: Serialize {}
 
 pub fn encode_stored<T: Stored + ?Sized>(value: &T) -> Vec<u8> {
+    let mut buffer = Vec::with_capacity(256);
+    encode_stored_into(value, &mut buffer);
+    buffer
+}
+
+/// For a value of which only a hash is stored, so that [`detect_tagged_rows`] ignores it.
+pub fn encode_hashed<T: Stored + ?Sized>(value: &T) -> Vec<u8> {
     super::encode(value)
 }
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_stored_into<T: Stored + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    HAS_TAGGED_VALUE.set(false);
     super::encode_into(value, buffer);
+    if HAS_TAGGED_VALUE.get() {
+        HAS_TAGGED_ROW.set(true);
+    }
+}
+
+thread_local! {
+    static HAS_TAGGED_ROW: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Also returns whether `work` has encoded a stored value with a [`Tagged`](super::Tagged) part, which requires
+/// [`Feature::TaggedRows`](crate::Feature::TaggedRows).
+#[inline]
+pub fn detect_tagged_rows<T>(work: impl FnOnce() -> T) -> (T, bool) {
+    HAS_TAGGED_ROW.set(false);
+    (work(), HAS_TAGGED_ROW.get())
 }
 
 /// Implements [`Stored`], and adds a test that compares the layouts of these types, and of all that they contain,

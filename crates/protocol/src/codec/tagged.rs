@@ -21,6 +21,8 @@ const MAX_NESTING_DEPTH: usize = 64;
 thread_local! {
     static IS_FORMAT_TAGGED: Cell<bool> = const { Cell::new(false) };
     static IS_TAGGING_REQUESTED: Cell<bool> = const { Cell::new(false) };
+    /// Set when a [`Tagged`] is encoded inside a positional value.
+    pub(super) static HAS_TAGGED_VALUE: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Makes the message that this thread is encoding a tagged one.
@@ -114,6 +116,7 @@ impl<T: Serialize> Serialize for Tagged<T> {
         if has_names(serializer.is_human_readable()) {
             return self.0.serialize(serializer);
         }
+        HAS_TAGGED_VALUE.set(true);
         let mut bytes = Vec::new();
         encode_tagged_into(&self.0, &mut bytes);
         serializer.serialize_bytes(&bytes)

@@ -1,7 +1,6 @@
 //! Applies committed entries to the engine.
 
 use bytes::Bytes;
-use zonemeta_protocol::codec;
 use zonemeta_storage::{StorageResult, WriteBatch, WriteBatchBuilder};
 
 use super::Replica;
@@ -18,7 +17,7 @@ impl Replica {
         context: &mut ReplicaContext,
         entries: Vec<LogEntry>,
     ) -> StorageResult<usize> {
-        if entries.is_empty() || !self.data.is_complete() {
+        if entries.is_empty() || !self.data.is_complete() || self.is_quarantined() {
             return Ok(0);
         }
         let mut proposal_count = 0;
@@ -30,11 +29,14 @@ impl Replica {
                 let (shard_id, term) = (self.get_shard_id().0, entry.id.term);
                 tracing::debug!(shard_id, term, "applying the first entry of a term");
             }
+            let command = (!entry.data.is_empty()).then(|| self.decode_applicable_command(&entry.data));
+            let Ok(command) = command.transpose().map_err(|reason| self.enter_quarantine(context, &reason))
+            else {
+                break;
+            };
             self.applied.entry = entry.id;
-            if entry.data.is_empty() {
-                continue;
-            }
-            match codec::decode(&entry.data)? {
+            let Some(command) = command else { continue };
+            match command {
                 Command::ChangeRows { machine_state, batch } => {
                     self.applied.machine_state = Bytes::copy_from_slice(machine_state);
                     // A leader proposes the entries of its term in order.
@@ -98,7 +100,6 @@ impl Replica {
             }
             _ => Vec::new(),
         };
-        self.header.membership.assert_applicable(change);
         self.header.membership.apply_change(change);
         self.header.membership.assert_invariants();
         self.raft.set_membership(&self.header.membership);

@@ -15,6 +15,7 @@ mod leadership;
 mod persistence;
 mod preference;
 mod progress;
+mod quarantine;
 mod quorum_recovery;
 #[cfg(test)]
 mod race_tests;
@@ -55,6 +56,8 @@ pub(crate) use self::flow_control::MAX_FOLLOWER_WRITE_PRESSURE;
 use self::leadership::Leadership;
 use self::persistence::UnsyncedReady;
 use self::progress::RowEvidence;
+use self::quarantine::RunningShardGuard;
+pub use self::quarantine::find_running_shard;
 use self::row_repair::RowRepair;
 pub(crate) use self::row_repair::{RowRequest, SpanRows};
 use self::snapshot_sender::ChunksRead;
@@ -136,6 +139,7 @@ pub struct Replica {
     tail: Tail,
     /// The sender of a removal that had to wait for a split. The next tick asks it again.
     removal_sender: Option<ReplicaId>,
+    quarantine: Option<quarantine::Quarantine>,
 }
 
 impl Replica {
@@ -171,6 +175,7 @@ impl Replica {
             source_scrubs: Default::default(),
             tail: Tail::default(),
             removal_sender: None,
+            quarantine: None,
         };
         // After a snapshot, `vote_state` may hold a vote that is not durable yet.
         if is_in_shared_log {
@@ -233,7 +238,8 @@ impl Replica {
         context: &mut ReplicaContext,
         message: ShardMessage,
     ) -> StorageResult<()> {
-        if !self.admit_message(context, &message.body) {
+        let _guard = RunningShardGuard::new(self.get_shard_id());
+        if self.is_quarantined() || !self.admit_message(context, &message.body) {
             return Ok(());
         }
         let from = message.from;
@@ -279,6 +285,9 @@ impl Replica {
     }
 
     fn handle_raft_message(&mut self, context: &mut ReplicaContext, from: ReplicaId, message: RaftMessage) {
+        if let Some(reason) = self.find_divergence(from, &message) {
+            return self.enter_quarantine(context, &reason);
+        }
         self.record_completeness(from, &message);
         match message.kind {
             Kind::PreVote | Kind::Vote => {
@@ -366,13 +375,18 @@ impl Replica {
     pub fn handle_liveness_change(&mut self, context: &mut ReplicaContext) {
         if self.leadership.is_some() {
             self.restart_replication(context);
-        } else {
+        } else if !self.is_quarantined() {
             self.check_binding(context);
         }
     }
 
     /// Runs the timers. Returns whether any is still needed; if not, none is until the next input.
     pub fn handle_tick(&mut self, context: &mut ReplicaContext) -> bool {
+        if self.is_quarantined() {
+            self.tick_quarantine(context);
+            return true;
+        }
+        let _guard = RunningShardGuard::new(self.get_shard_id());
         self.request_postponed_removal(context);
         self.log_idle_commit_index(context);
         if self.leadership.is_none() {

@@ -27,6 +27,7 @@ impl Replica {
     /// Emits pending log records and messages, and applies committed entries. Returns how many of those were
     /// proposals of the current term.
     pub fn advance(&mut self, context: &mut ReplicaContext) -> StorageResult<usize> {
+        let _guard = super::RunningShardGuard::new(self.get_shard_id());
         let mut proposal_count = 0;
         self.classify_followers(context);
         // A start creates and replays its replicas before the worker has read a clock.

@@ -5,5 +5,6 @@ pub(crate) mod member;
 mod migration_guard;
 pub(crate) mod process;
 mod read_errors;
+mod shard_panics;
 pub(crate) mod startup;
 pub(crate) mod termination;

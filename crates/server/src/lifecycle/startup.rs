@@ -18,6 +18,7 @@ use crate::lifecycle::member::{NodeSockets, run_member};
 use crate::lifecycle::migration_guard::verify_cluster_is_stopped;
 use crate::lifecycle::process::{drain_node, exit_with_error, install_handlers};
 use crate::lifecycle::read_errors::retry_read_errors;
+use crate::lifecycle::shard_panics::track_shard_panics;
 use crate::liveness::heartbeat_codec::HeartbeatCodec;
 use crate::liveness::heartbeat_socket::bind_heartbeat_socket;
 use crate::monitoring::health::{bind_health_listener, start_health_thread};
@@ -112,6 +113,8 @@ fn open_and_serve(process: Arc<ProcessState>, sockets: NodeSockets, client: Clie
         );
     }
     limit_disk_use(&mut settings, OsFileSystem.get_space(directory)?.total_bytes);
+    settings.quarantined_shards =
+        runtime_directory.find_panic_file().map(track_shard_panics).unwrap_or_default();
     let fs = Arc::new(ReserveFileSystem::new(directory));
     let hash_seed = rand::random();
     let engine_options = build_engine_options(&process.config, &settings, hash_seed);

@@ -56,6 +56,7 @@ pub(crate) struct Metrics {
     lifecycle_expiries: Counter,
     disk_total_bytes: Gauge,
     disk_available_bytes: Gauge,
+    failed_replicas: Gauge,
     damaged_ranges: Gauge,
     damage_incidents: Counter,
     max_partition_runs: Gauge,
@@ -166,6 +167,11 @@ impl Metrics {
             "garbage_holds",
             "On the controller's leader, the holds in each state",
         );
+        let failed_replicas = register_metric(
+            &mut registry,
+            "failed_replicas",
+            "Replicas that are quarantined, or whose requests have failed because of a row",
+        );
         let damaged_ranges = register_metric(
             &mut registry,
             "damaged_ranges",
@@ -238,6 +244,7 @@ impl Metrics {
             garbage_holds,
             disk_total_bytes,
             disk_available_bytes,
+            failed_replicas,
             damaged_ranges,
             damage_incidents,
             max_partition_runs,
@@ -290,6 +297,8 @@ impl Metrics {
             let increase = statistics.hold_counts[index] as i64 - previous.hold_counts[index] as i64;
             self.garbage_holds.get_or_create(&[("state", state.get_name())]).inc_by(increase);
         }
+        self.failed_replicas
+            .inc_by(statistics.failed_replica_count as i64 - previous.failed_replica_count as i64);
         self.damaged_ranges.inc_by(statistics.damaged_span_count as i64 - previous.damaged_span_count as i64);
         self.damage_incidents.inc_by(statistics.damage_incident_count - previous.damage_incident_count);
         if let Some(space) = statistics.disk_space {

@@ -53,6 +53,11 @@ impl RuntimeDirectory {
         }
     }
 
+    /// Returns the path of the file that lists the panics of replicas.
+    pub fn find_panic_file(&self) -> Option<PathBuf> {
+        self.marker.as_ref().map(|(path, _)| path.with_added_extension("panics"))
+    }
+
     /// Returns a marker without a file if the directory has become unusable.
     pub fn open_marker(&self) -> BootMarker {
         let Some((path, _)) = &self.marker else { return BootMarker::default() };

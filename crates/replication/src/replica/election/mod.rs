@@ -297,7 +297,7 @@ impl Replica {
 
     /// Whether this replica has its rows, and every entry that a rollback of its disk can have erased.
     pub(super) fn can_lead(&self, context: &ReplicaContext) -> bool {
-        self.data.is_complete() && self.is_current(context)
+        self.data.is_complete() && self.is_current(context) && !self.is_quarantined()
     }
 
     pub(super) fn handle_transfer_order(

@@ -1,0 +1,106 @@
+//! A replica that cannot continue, because it has diverged from the others or cannot apply a committed entry.
+//!
+//! The cause may be in the log of every voter, so a crash would repeat at each start, and take all other shards along. The
+//! replica instead leaves Raft until its process restarts, and keeps its rows and its log for a recovery.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use zonemeta_protocol::{MonotonicTime, ShardId, codec};
+
+use super::Replica;
+use crate::command::Command;
+use crate::message::{Body, Kind, RaftMessage};
+use crate::{ReplicaContext, ReplicaId};
+
+const RELEASE_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) struct Quarantine {
+    release_at: MonotonicTime,
+}
+
+thread_local! {
+    static RUNNING_SHARD: Cell<Option<ShardId>> = const { Cell::new(None) };
+}
+
+/// Returns the shard whose replica this thread is running. It is meant for a panic hook.
+pub fn find_running_shard() -> Option<ShardId> {
+    RUNNING_SHARD.get()
+}
+
+/// Sets the result of [`find_running_shard`] until it is dropped.
+pub(super) struct RunningShardGuard(Option<ShardId>);
+
+impl RunningShardGuard {
+    #[inline]
+    pub fn new(shard_id: ShardId) -> RunningShardGuard {
+        RunningShardGuard(RUNNING_SHARD.replace(Some(shard_id)))
+    }
+}
+
+impl Drop for RunningShardGuard {
+    #[inline]
+    fn drop(&mut self) {
+        RUNNING_SHARD.set(self.0);
+    }
+}
+
+impl Replica {
+    pub fn is_quarantined(&self) -> bool {
+        self.quarantine.is_some()
+    }
+
+    pub fn enter_quarantine(&mut self, context: &mut ReplicaContext, reason: &str) {
+        let shard_id = self.get_shard_id().0;
+        tracing::error!(shard_id, reason, "quarantining the replica until the process restarts");
+        self.quarantine = Some(Quarantine { release_at: context.now.monotonic });
+        self.step_down(context);
+        self.election = Default::default();
+    }
+
+    /// Releases the followers that are still bound to this replica, whose node keeps their support.
+    pub(super) fn tick_quarantine(&mut self, context: &mut ReplicaContext) {
+        let (now, membership) = (context.now.monotonic, &self.header.membership);
+        let Some(quarantine) = self.quarantine.as_mut().filter(|state| now >= state.release_at) else {
+            return;
+        };
+        quarantine.release_at = now + RELEASE_INTERVAL;
+        for member in membership.members.iter().chain(&membership.standbys) {
+            if member.id != self.header.replica_id {
+                self.send_body(context, member.id, Body::Release { term: self.raft.get_term() });
+            }
+        }
+    }
+
+    /// Describes how `message` contradicts this replica's state, if it does.
+    pub(super) fn find_divergence(&self, from: ReplicaId, message: &RaftMessage) -> Option<String> {
+        let (term, last_index) = (self.raft.get_term(), self.raft.get_last_index());
+        match message.kind {
+            _ if message.term != term => None,
+            Kind::Append | Kind::Heartbeat => {
+                let bound_leader = self.election.get_binding().filter(|binding| binding.term == term);
+                let leader = self.leadership.as_ref().map(|_| self.header.replica_id);
+                let leader =
+                    leader.or(bound_leader.map(|binding| binding.leader)).filter(|&id| id != from)?;
+                Some(format!("{leader:?} and {from:?} both lead term {term}"))
+            }
+            Kind::AppendResponse if self.leadership.is_some() && message.reject_hint.is_none() => {
+                let index = message.index;
+                (index > last_index)
+                    .then(|| format!("{from:?} acknowledges index {index}; last_index is {last_index}"))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the command in the data of the next committed entry, or why it cannot be applied.
+    pub(super) fn decode_applicable_command<'a>(&self, data: &'a [u8]) -> Result<Command<'a>, String> {
+        let membership = &self.header.membership;
+        match codec::decode(data).map_err(|error| error.to_string())? {
+            Command::ChangeMembership(change) if !membership.is_applicable(change) => {
+                Err(format!("{change:?} does not apply to {membership:?}"))
+            }
+            command => Ok(command),
+        }
+    }
+}
