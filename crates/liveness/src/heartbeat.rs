@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{ClusterId, DiskFullness, MonotonicTime, NodeId};
 
-use crate::{ProbeReport, ProcessorCondition, Witness, WitnessList};
+use crate::{Incarnation, ProbeReport, ProcessorCondition, Witness, WitnessList};
 
 /// One datagram. It may be lost, duplicated, reordered or delayed without limit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +112,8 @@ pub struct WorkerReport {
     pub is_overloaded: bool,
     /// The senders of the frames received since the previous report.
     pub senders: Vec<(NodeId, Witness)>,
+    /// Incarnations of this node or of its peers that other nodes have seen.
+    pub reported_incarnations: Vec<(NodeId, Incarnation)>,
     pub probes: Vec<ProbeReport>,
     /// The highest [`crate::PeerView::probe_gap_count`] that the links to all other voters of one shard reach.
     pub shard_gap_count: u8,

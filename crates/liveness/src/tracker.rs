@@ -172,6 +172,15 @@ impl Liveness {
                 peer.handle_frame_sender(now.monotonic, sender);
             }
         }
+        for (node_id, incarnation) in report.reported_incarnations {
+            if let Some(peer) = self.peers.get_mut(&node_id) {
+                peer.handle_reported_incarnation(now.monotonic, incarnation);
+            } else if node_id == self.node_id
+                && let Some(reason) = self.history.find_unknown_start(incarnation)
+            {
+                self.rollback_evidence = Some(format!("an arbiter has seen {reason}"));
+            }
+        }
     }
 
     /// Call after each group of inputs, and at [`Liveness::get_deadline`].

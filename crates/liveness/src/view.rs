@@ -30,6 +30,8 @@ pub struct PeerView {
     /// The incarnation that most recently passed the witness check in both directions. Frames from any other
     /// are dropped.
     pub incarnation: Option<Incarnation>,
+    /// Whether `witnesses` has gained a reported incarnation since `incarnation` last passed that check.
+    pub has_unchecked_witness: bool,
     /// When `incarnation` passed that check.
     pub contacted_at: Option<MonotonicTime>,
     /// Whether heartbeats and frames pass in both directions, and the peer's workers and log make progress.
@@ -86,6 +88,15 @@ impl PeerView {
     /// Whether heartbeats pass in both directions.
     pub fn is_echoing(&self, now: MonotonicTime) -> bool {
         now - self.echoed_at < SUPPORT_DURATION
+    }
+
+    /// Returns `incarnation` if another one is known on its disk. That one may still be running on a copy.
+    pub fn find_restart(&self) -> Option<Incarnation> {
+        self.incarnation.filter(|current| {
+            self.witnesses
+                .iter()
+                .any(|known| known.incarnation.disk_id == current.disk_id && known.incarnation != *current)
+        })
     }
 
     pub fn has_late_frames(&self) -> bool {

@@ -26,7 +26,7 @@ pub struct Witness {
 }
 
 /// The highest position seen in a peer's last two incarnations, and in the last one on each of its earlier disks.
-/// Oldest first.
+/// Oldest first. It also has the incarnations that other nodes have reported since.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WitnessList(SmallVec<[Witness; 4]>);
 
@@ -45,12 +45,30 @@ impl WitnessList {
                         .iter()
                         .any(|other| other.disk_id == known.disk_id && other.number > known.number)
                 });
-                if self.0.len() >= MAX_WITNESS_COUNT {
-                    self.0.remove(0);
-                }
-                self.0.push(witness);
+                self.push_witness(witness);
             }
         }
+    }
+
+    /// Adds an incarnation that another node has seen. It has not been checked against the others, so it replaces none.
+    /// Returns whether it is new.
+    pub(crate) fn record_reported_incarnation(&mut self, incarnation: Incarnation) -> bool {
+        let is_new = !self.has_incarnation(incarnation);
+        if is_new {
+            self.push_witness(Witness { incarnation, log_sequence: 0 });
+        }
+        is_new
+    }
+
+    pub(crate) fn has_incarnation(&self, incarnation: Incarnation) -> bool {
+        self.iter().any(|known| known.incarnation == incarnation)
+    }
+
+    fn push_witness(&mut self, witness: Witness) {
+        if self.0.len() >= MAX_WITNESS_COUNT {
+            self.0.remove(0);
+        }
+        self.0.push(witness);
     }
 }
 
@@ -77,6 +95,11 @@ impl DiskHistory {
         let incarnation = Incarnation { disk_id, number, nonce };
         self.0.push(Witness { incarnation, log_sequence });
         incarnation
+    }
+
+    /// Describes `incarnation` if it ran on another copy of this disk, or on a later state of it.
+    pub(crate) fn find_unknown_start(&self, incarnation: Incarnation) -> Option<String> {
+        self.find_rollback_evidence(&WitnessList([Witness { incarnation, log_sequence: 0 }][..].into()))
     }
 
     /// Describes a witness that proves that this disk has lost synced writes, if `witnesses` has one.

@@ -59,6 +59,8 @@ pub enum Feature {
     /// [`crate::WriteOutcome::MarkerDeleted`].
     MarkerOutcomes,
     NamedCredentials,
+    /// Arbiters store the incarnations that rely on a suspension, and nodes tell each other of their peers' restarts.
+    IncarnationReports,
 }
 
 impl Feature {

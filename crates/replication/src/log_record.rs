@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zonemeta_liveness::{StoredSuspensions, SuspensionKey, WitnessList};
+use zonemeta_liveness::{Confirmation, StoredSuspensions, SuspensionKey, WitnessList};
 use zonemeta_protocol::{NodeId, PositionRange, ShardId};
 
 use crate::ReplicaId;
@@ -70,6 +70,8 @@ pub enum LogRecord {
     RecoveryFences(zonemeta_protocol::codec::Tagged<zonemeta_protocol::RecoveryFences>),
     /// Like `Coverage`. Requires [`zonemeta_protocol::Feature::BootMarker`].
     CoverageWithOrigins(SuspensionKey, Vec<((ShardId, ReplicaId), CoveredReplica)>),
+    /// Adds to the earlier records of this kind. Requires [`zonemeta_protocol::Feature::IncarnationReports`].
+    Confirmations(zonemeta_protocol::codec::Tagged<Vec<Confirmation>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

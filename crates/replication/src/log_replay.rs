@@ -132,6 +132,9 @@ impl LogReplay {
                 LogRecord::RecoveryFences(fences) => self.fences = fences.0,
                 LogRecord::CompleteVoters(voters) => self.protection.complete_voters.extend(voters),
                 LogRecord::Probe => {}
+                LogRecord::Confirmations(entries) => entries
+                    .iter()
+                    .for_each(|&entry| _ = self.protection.confirmations.restore_confirmation(entry)),
                 LogRecord::Suspensions(suspensions) => self.protection.suspensions = suspensions,
                 LogRecord::Coverage(key, ranges) => {
                     let entries =

@@ -8,6 +8,7 @@ use zonemeta_storage::memory::{EngineFailure, MemoryFileSystem};
 use zonemeta_storage::{BLOCK_BYTES, FileSystem};
 
 use crate::disk::VirtualDisk;
+use crate::duplicate_process::DuplicateProcess;
 use crate::faults::FaultEvent;
 use crate::machine::Machine;
 use crate::process::StopKind;
@@ -33,6 +34,7 @@ struct DamagedDisk {
 pub struct Damage {
     current: Vec<DamagedDisk>,
     pub zone_rollback: Option<ZoneRollback>,
+    pub duplicate: DuplicateProcess,
     /// Per node: the disk of its latest start as a member.
     disk_ids: BTreeMap<usize, DiskId>,
     /// Per node: an earlier image of its current disk.

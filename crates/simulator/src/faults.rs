@@ -96,6 +96,7 @@ static ADDITIONAL_FAULTS: &[(f64, Fault)] = &[
     (0.03, define_fault("unwitnessed_rollback", Damage(World::prepare_unwitnessed_rollback))),
     (0.08, define_fault("zone_rollback", Cluster(|world| world.start_zone_rollback(false)))),
     (0.04, define_fault("directory_move", Cluster(|world| world.start_zone_rollback(true)))),
+    (0.2, define_fault("duplicate_process", Damage(World::start_duplicate_process))),
     (0.02, define_fault("isolation_without_lease", Cluster(World::isolate_node_without_lease))),
     (0.04, define_fault("isolation_with_drift", Cluster(World::isolate_node_with_slow_clock))),
     (0.04, define_fault("isolation_with_stopped_clock", Cluster(World::isolate_node_with_stopped_clock))),
@@ -110,6 +111,8 @@ pub enum FaultEvent {
     RollBackUnwitnessed { node: usize, partner_zone: usize },
     CopyZone,
     RollBackZone,
+    PauseOriginal { node: usize, downtime: Nanos },
+    ReturnToOriginal,
     EndIoErrors { node: usize },
     RestoreCapacity { node: usize },
     EndWritePressure { node: usize },
@@ -133,6 +136,8 @@ impl World {
             }
             FaultEvent::CopyZone => self.copy_zone(),
             FaultEvent::RollBackZone => self.roll_back_zone(),
+            FaultEvent::PauseOriginal { node, downtime } => self.pause_original(node, downtime),
+            FaultEvent::ReturnToOriginal => self.return_to_original(),
             FaultEvent::EndIoErrors { node } => self.end_io_errors(node),
             FaultEvent::RestoreCapacity { node } => {
                 self.machines[node].disk.fs.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);

@@ -7,6 +7,7 @@ mod churn;
 mod clients;
 mod damage;
 mod disk;
+mod duplicate_process;
 mod durability;
 mod engine;
 mod epochs;

@@ -34,6 +34,9 @@ impl World {
             return Ok(());
         }
         self.machines[node].process_start_time = self.get_time();
+        if self.resume_original(node) {
+            return Ok(());
+        }
         match self.run_interruptibly(node, |world| world.open_disk(node)) {
             None => {}
             Some(Ok(Opened::Joining(joiner))) => {

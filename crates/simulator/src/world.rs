@@ -159,6 +159,7 @@ impl World {
                 if self.machines[node].process_number == process_number {
                     return self.handle_thread_event(node, event);
                 }
+                return self.handle_earlier_process_event(node, process_number, event);
             }
             Event::Client { client, event } => self.handle_client_event(client, event),
             Event::SubmitOperations => self.submit_random_operations(),

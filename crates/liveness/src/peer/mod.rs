@@ -71,6 +71,8 @@ pub(crate) struct Peer {
     echoed_heartbeat: Option<EchoedHeartbeat>,
     clock_offset: ClockOffset,
     duplicates: DuplicateDetector,
+    /// When the witnesses last gained an incarnation. Only the echo of a later heartbeat shows that a process knows them all.
+    witness_added_at: MonotonicTime,
     grant: Option<Grant>,
     /// Whether the peer gets no support although it is live, so that its followers elect other leaders.
     is_support_withheld: bool,
@@ -108,6 +110,7 @@ impl Peer {
             echoed_heartbeat: None,
             clock_offset: ClockOffset::default(),
             duplicates: DuplicateDetector::default(),
+            witness_added_at: MonotonicTime::default(),
             grant: None,
             is_support_withheld: false,
             throttled_since: None,
@@ -221,6 +224,12 @@ impl Peer {
         self.frame_received_at = now;
     }
 
+    pub fn handle_reported_incarnation(&mut self, now: MonotonicTime, incarnation: Incarnation) {
+        if self.view.witnesses.record_reported_incarnation(incarnation) {
+            (self.witness_added_at, self.view.has_unchecked_witness) = (now, true);
+        }
+    }
+
     /// `report` is `None` if the worker has no unanswered probe.
     pub fn handle_probe_report(
         &mut self,
@@ -272,14 +281,21 @@ impl Peer {
         let is_current =
             |echo: &Echo| echo.nonce == nonce && (self.view.added_at..=now).contains(&echo.sent_at);
         let Some(echo) = heartbeat.echo.filter(is_current) else { return };
+        let knows_witnesses = echo.sent_at > self.witness_added_at;
         if self.view.incarnation != Some(incarnation) {
-            if self.view.incarnation.is_some() && echo.sent_at <= self.view.echoed_time {
+            if !knows_witnesses || self.view.incarnation.is_some() && echo.sent_at <= self.view.echoed_time {
                 return;
+            }
+            self.witness_added_at = now;
+            if self.view.incarnation.is_some_and(|previous| previous.disk_id != incarnation.disk_id) {
+                // The replicas that promised it are gone.
+                self.view.received_support = None;
             }
             (self.view.incarnation, self.view.returned_at) = (Some(incarnation), None);
             (self.view.contacted_at, self.detector) = (Some(now), FailureDetector::default());
             (self.frame_received_at, self.view.wall_clock.steady_since) = (now, now);
         }
+        self.view.has_unchecked_witness &= !knows_witnesses;
         if echo.sent_at > self.view.echoed_time {
             (self.view.echoed_time, self.view.echoed_at) = (echo.sent_at, now);
             // A step of the peer's wall clock inflates `hold_time`.

@@ -8,7 +8,7 @@ use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId};
 use super::arbiter::{Action, Verdict};
 use super::candidates::CandidateSearch;
 use super::{RETRY_INTERVAL, SuspendedLink, Suspension};
-use crate::LivenessView;
+use crate::{Incarnation, LivenessView};
 
 /// The time that candidates get to answer.
 const PROBE_DURATION: Duration = Duration::from_millis(250);
@@ -61,6 +61,9 @@ pub(super) struct Link {
     revoked_arbiters: BTreeSet<NodeId>,
     /// The arbiters that the revocation does not wait for. They may still confirm the suspension.
     waived_arbiters: BTreeSet<NodeId>,
+    /// Incarnations of either node that have relied on the suspension. The link resumes only once the present process of
+    /// that node has shown that its disk records them, so that it is the same process or a successor.
+    pub unchecked_incarnations: Vec<(NodeId, Incarnation)>,
 }
 
 impl Link {
@@ -78,6 +81,7 @@ impl Link {
             first_tokens: (phase != Phase::Restored).then(BTreeMap::new),
             revoked_arbiters,
             waived_arbiters,
+            unchecked_incarnations: Vec::new(),
         }
     }
 
@@ -95,6 +99,11 @@ impl Link {
         matches!(self.phase, Phase::Revoking | Phase::Resumed)
     }
 
+    fn is_revoked(&self) -> bool {
+        self.revoked_arbiters.len() >= self.suspension.get_revocation_quorum()
+            || self.iter_awaited_arbiters().next().is_none()
+    }
+
     /// Whether a restart of either node could rely on this suspension alone.
     pub fn is_established(&self, worker_count: usize) -> bool {
         self.phase == Phase::Active && self.is_held() && self.covered_workers.len() == worker_count
@@ -104,7 +113,10 @@ impl Link {
     pub fn build_view(&self, is_resuming: bool) -> SuspendedLink {
         SuspendedLink {
             suspension: self.suspension.clone(),
-            awaited_arbiters: self.iter_awaited_arbiters().filter(|_| is_resuming).collect(),
+            awaited_arbiters: self
+                .iter_awaited_arbiters()
+                .filter(|_| is_resuming && !self.is_revoked())
+                .collect(),
         }
     }
 
@@ -183,9 +195,7 @@ impl Link {
             }
             Phase::Revoking => {
                 self.waived_arbiters.extend(self.suspension.arbiters.iter().filter(|&&id| is_waived(id)));
-                if self.revoked_arbiters.len() >= self.suspension.get_revocation_quorum()
-                    || self.iter_awaited_arbiters().next().is_none()
-                {
+                if self.is_revoked() && self.unchecked_incarnations.is_empty() {
                     self.phase = Phase::Resumed;
                 }
             }
@@ -246,6 +256,9 @@ impl Link {
         has_audits: bool,
     ) -> Vec<(NodeId, Action)> {
         if now < self.send_at {
+            return Vec::new();
+        }
+        if self.phase == Phase::Revoking && self.is_revoked() {
             return Vec::new();
         }
         let is_stable = match self.phase {

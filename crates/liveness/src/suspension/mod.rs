@@ -5,6 +5,8 @@
 //! of them have revoked it that no majority holds it. Whoever finds a majority that holds a suspension
 //! therefore knows that the link has not resumed before the question.
 //!
+//! A revocation reports the incarnations that have relied on the suspension. Only they and their successors may use the link.
+//!
 //! To change arbiters, the node establishes a *successor* before it revokes the suspension. The link resumes only
 //! once all its suspensions are revoked.
 //!
@@ -12,6 +14,7 @@
 
 mod arbiter;
 mod candidates;
+mod confirmations;
 mod departure;
 mod link;
 mod starts;
@@ -23,10 +26,11 @@ use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{ClusterMap, Feature, MonotonicTime, NodeId};
 
 use self::arbiter::{Action, Arbiter, Askers, Verdict};
+pub use self::confirmations::{Confirmation, Confirmations};
 use self::departure::{Departure, EXIT_TIMEOUT};
 use self::link::{Link, Phase, Registry};
 pub use self::starts::{ObservedStart, ObservedStarts};
-use crate::{KEEPALIVE_INTERVAL, LivenessView};
+use crate::{DiskHistory, Incarnation, KEEPALIVE_INTERVAL, LivenessView};
 
 /// A peer is silent once it has been without contact and without a healthy heartbeat for this long.
 const SILENCE_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_mul(3);
@@ -91,7 +95,20 @@ pub struct ArbitrationMessage {
 
 impl ArbitrationMessage {
     pub fn is_query(&self) -> bool {
-        self.body == Body::Request(Action::Query)
+        matches!(self.body, Body::Request(Action::Query) | Body::ConfirmationRequest(_))
+    }
+
+    /// Returns a message with the incarnations that the sender knows. Requires [`Feature::IncarnationReports`].
+    pub fn from_restarts(
+        node_id: NodeId,
+        peer_id: NodeId,
+        restarts: Vec<(NodeId, Incarnation)>,
+    ) -> ArbitrationMessage {
+        ArbitrationMessage {
+            key: SuspensionKey { node_id, peer_id, id: 0 },
+            nonce: 0,
+            body: Body::Restarts(restarts),
+        }
     }
 
     /// Whether an arbiter states that it holds the suspension.
@@ -110,6 +127,11 @@ enum Body {
     /// Revokes the suspension too. Requires [`Feature::BootMarker`].
     AuditRequest,
     AuditReport(Askers),
+    /// A query from an incarnation that will rely on the answer. Requires [`Feature::IncarnationReports`].
+    ConfirmationRequest(Incarnation),
+    /// Replaces [`Verdict::Revoked`] if the arbiter has confirmed the suspension to these incarnations.
+    RevocationReport(Vec<(NodeId, Incarnation)>),
+    Restarts(Vec<(NodeId, Incarnation)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -170,6 +192,12 @@ pub struct Suspensions {
     /// The nonce of each peer that is about to stop, and the time of its latest announcement.
     departing_peers: BTreeMap<NodeId, (u64, MonotonicTime)>,
     arbiter: Arbiter,
+    pub confirmations: Confirmations,
+    /// Ends with this incarnation.
+    history: DiskHistory,
+    has_incarnation_reports: bool,
+    /// From [`Body::Restarts`].
+    reported_restarts: Vec<(NodeId, Incarnation)>,
     queries: BTreeMap<SuspensionKey, SuspensionQuery>,
     confirmed_keys: BTreeSet<SuspensionKey>,
     waived_nodes: BTreeSet<NodeId>,
@@ -195,6 +223,10 @@ impl Suspensions {
             departure: None,
             departing_peers: BTreeMap::new(),
             arbiter: Arbiter::new(nonce),
+            confirmations: Confirmations::default(),
+            history: DiskHistory::default(),
+            has_incarnation_reports: false,
+            reported_restarts: Vec::new(),
             queries: BTreeMap::new(),
             confirmed_keys: BTreeSet::new(),
             waived_nodes: BTreeSet::new(),
@@ -202,6 +234,17 @@ impl Suspensions {
             destroyed_ids: BTreeSet::new(),
             messages: Vec::new(),
         }
+    }
+
+    /// `history` ends with this incarnation, and `confirmations` are from the log.
+    pub fn restore_incarnations(&mut self, history: DiskHistory, confirmations: Confirmations) {
+        (self.history, self.confirmations) = (history, confirmations);
+    }
+
+    /// Returns the incarnations for [`crate::WorkerReport::reported_incarnations`].
+    pub fn take_reported_incarnations(&mut self) -> Vec<(NodeId, Incarnation)> {
+        let unchecked = self.links.iter().flat_map(|link| link.unchecked_incarnations.iter().copied());
+        self.reported_restarts.drain(..).chain(unchecked).collect()
     }
 
     /// Call when a worker of a stopping node leads no shard that it could transfer. The last one starts the departure.
@@ -267,9 +310,14 @@ impl Suspensions {
         } else if now >= query.send_at {
             query.send_at = now + RETRY_INTERVAL;
             for &arbiter in &suspension.arbiters {
-                self.send_message(arbiter, suspension.key, self.nonce, Body::Request(Action::Query));
+                self.send_message(arbiter, suspension.key, self.nonce, self.build_confirmation_request());
             }
         }
+    }
+
+    fn build_confirmation_request(&self) -> Body {
+        let start = self.history.get_latest_start().filter(|_| self.has_incarnation_reports);
+        start.map_or(Body::Request(Action::Query), |start| Body::ConfirmationRequest(start.incarnation))
     }
 
     pub fn handle_message(&mut self, now: MonotonicTime, from: NodeId, message: ArbitrationMessage) {
@@ -277,8 +325,28 @@ impl Suspensions {
         match body {
             Body::Request(action) if action == Action::Query || from == key.node_id => {
                 let verdict = self.arbiter.handle_action((from, nonce), key, action);
+                let body = (verdict == Verdict::Revoked)
+                    .then(|| self.confirmations.list_incarnations(key))
+                    .filter(|incarnations| !incarnations.is_empty())
+                    .map_or(Body::Response(verdict), Body::RevocationReport);
+                self.send_message(from, key, nonce, body);
+            }
+            Body::ConfirmationRequest(incarnation) => {
+                let verdict = self.arbiter.handle_action((from, nonce), key, Action::Query);
+                if verdict == Verdict::Held && self.has_incarnation_reports {
+                    self.confirmations.record_confirmation(Confirmation { key, node_id: from, incarnation });
+                }
                 self.send_message(from, key, nonce, Body::Response(verdict));
             }
+            Body::RevocationReport(incarnations) => {
+                let mut links = self.links.iter_mut().filter(|_| nonce == self.nonce);
+                if let Some(link) = links.find(|link| link.suspension.key == key) {
+                    link.unchecked_incarnations.retain(|known| !incarnations.contains(known));
+                    link.unchecked_incarnations.extend(incarnations);
+                    link.handle_verdict(now, from, Verdict::Revoked);
+                }
+            }
+            Body::Restarts(restarts) => self.reported_restarts.extend(restarts),
             Body::Response(verdict) if nonce == self.nonce => {
                 if let Some(link) = self.links.iter_mut().find(|link| link.suspension.key == key) {
                     link.handle_verdict(now, from, verdict);
@@ -315,6 +383,7 @@ impl Suspensions {
         map: &ClusterMap,
         cluster_version: u32,
     ) {
+        self.has_incarnation_reports = Feature::IncarnationReports.is_enabled(cluster_version);
         for peer_id in
             self.departure.as_mut().map_or(Vec::new(), |departure| departure.take_due_peers(now, view))
         {
@@ -356,6 +425,10 @@ impl Suspensions {
             let is_removed =
                 |id| map.version > 1 && map.find_node(id).is_none() && view.find_peer(id).is_none();
             link.record_destroyed_arbiters(&self.destroyed_ids);
+            link.unchecked_incarnations.retain(|&(node_id, incarnation)| match view.find_peer(node_id) {
+                Some(peer) => peer.has_unchecked_witness || !peer.witnesses.has_incarnation(incarnation),
+                None => node_id == self.node_id && self.history.find_unknown_start(incarnation).is_some(),
+            });
             link.update_phase(now, silence, registry, |id| {
                 self.waived_nodes.contains(&id)
                     || self.destroyed_ids.contains(&id)
@@ -367,7 +440,10 @@ impl Suspensions {
         let has_audits = Feature::BootMarker.is_enabled(cluster_version);
         for index in 0..self.links.len() {
             for (to, action) in self.links[index].take_due_actions(now, view, registry, has_audits) {
-                self.send_message(to, self.links[index].suspension.key, self.nonce, Body::Request(action));
+                let is_restored = self.links[index].phase == Phase::Restored;
+                let body =
+                    if is_restored { self.build_confirmation_request() } else { Body::Request(action) };
+                self.send_message(to, self.links[index].suspension.key, self.nonce, body);
             }
         }
     }

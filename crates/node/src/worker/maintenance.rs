@@ -142,6 +142,7 @@ impl Worker {
             has_slow_device_reads: false,
             is_overloaded: self.requests.get_admission_filter().is_some(),
             senders: self.protection.take_senders(),
+            reported_incarnations: self.protection.take_reported_incarnations(),
             probes,
             shard_gap_count: self.count_shard_gaps(),
             peers,

@@ -8,7 +8,7 @@ use crate::harness::*;
 use crate::moves::start_move;
 use crate::standbys::{Outage, assert_writable_within, start_with_standbys, wait_for_standbys};
 use crate::waits::{power_off_nodes, start_six_nodes};
-use crate::zone_rollbacks::assert_wait_for_partner;
+use crate::zone_rollbacks::{assert_wait_for_partner, assert_wait_or_abandonment};
 
 fn restart_processes(cluster: &mut Cluster, node_ids: &[NodeId], downtime: Duration) {
     node_ids.iter().for_each(|&node_id| cluster[node_id].kill_process());
@@ -149,7 +149,7 @@ fn keep_write_of_copy_that_used_delegated_state_of_third_voter() {
             restart_processes(&mut cluster, &spares[..2], STEP);
             restart_processes(&mut cluster, &[moved], 2 * SECOND);
         }
-        assert_wait_for_partner(&mut cluster, partner);
+        assert_wait_or_abandonment(&mut cluster, partner, moved);
     }
 }
 

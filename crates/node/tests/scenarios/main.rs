@@ -16,6 +16,7 @@ mod diagnosis;
 mod discovery;
 mod down_nodes;
 mod drain;
+mod duplicates;
 mod elections;
 mod failed_replicas;
 mod flow_control;

@@ -26,6 +26,19 @@ pub fn assert_wait_for_partner(cluster: &mut Cluster, partner: NodeId) {
     cluster.assert_acknowledged_values();
 }
 
+/// Like [`assert_wait_for_partner`], unless an arbiter's report makes `outdated` abandon its disk. The shard then has no
+/// quorum without `partner`, and no wait that a waiver could end.
+#[track_caller]
+pub fn assert_wait_or_abandonment(cluster: &mut Cluster, partner: NodeId, outdated: NodeId) {
+    cluster.run_for(8 * SECOND);
+    if cluster[outdated].disk_ids.len() == 1 {
+        return assert_wait_for_partner(cluster, partner);
+    }
+    assert_eq!(cluster.find_leader(SHARD), None, "the shard elected a leader without the write");
+    cluster[partner].power_on();
+    cluster.assert_acknowledged_values();
+}
+
 #[test]
 fn keep_write_when_voter_is_restored_with_its_arbiter() {
     for version in MIN_WIRE_VERSION..=WIRE_VERSION {
@@ -112,7 +125,7 @@ fn keep_write_when_second_restore_returns_to_forgotten_suspension() {
         cluster[partner].power_off();
         cluster[restored].replace_disk(later_disk);
         cluster.network.remove_rule(partition);
-        assert_wait_for_partner(&mut cluster, partner);
+        assert_wait_or_abandonment(&mut cluster, partner, restored);
     }
 }
 

@@ -113,7 +113,9 @@ impl Replica {
                     .find_standby(member.id)
                     .and_then(|standby| standby.find_promise_expiry(context)),
             };
-            expires_at.unwrap_or_default()
+            // The process behind a suspended link may be one that a copy has superseded.
+            let is_link_open = || context.rollback.suspensions.find_link(member.id.get_node_id()).is_none();
+            expires_at.filter(|_| is_link_open()).unwrap_or_default()
         });
         if self.is_stopped(context) { MonotonicTime::default() } else { supported_until }
     }

@@ -142,6 +142,10 @@ impl ReplicaContext {
         // The asking node may have forgotten its suspensions.
         delegated_states
             .retain(|&(id, _, delegating_node), _| (id, delegating_node) != (shard_id, asking_node));
+        if !self.has_fenced_predecessors(asking_node) {
+            return;
+        }
+        let delegated_states = &self.rollback.delegated_states;
         let subjects = (shard_id, asking_node, NodeId(0))..=(shard_id, asking_node, NodeId(u16::MAX));
         let is_valid = |Delegation { delegated, receiver_nonce }: &&Delegation| {
             // A delegation can arrive after the query of a later incarnation.

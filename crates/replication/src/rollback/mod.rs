@@ -100,6 +100,8 @@ fn is_split_from(child: &PositionRange, parent: &PositionRange) -> bool {
 #[derive(Default)]
 pub struct RollbackChecks {
     pub(crate) suspensions: SuspensionView,
+    /// Those whose witness is in the log.
+    durable_restarts: Arc<protection::Restarts>,
     marker: Arc<BootMarker>,
     shards_under_check: Arc<ShardsUnderCheck>,
     /// Of the incarnation.

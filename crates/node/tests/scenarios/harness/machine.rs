@@ -155,6 +155,18 @@ impl Machine {
         self.cycle_power();
     }
 
+    /// Becomes another host, which is off and has a copy of the disk. Returns the original, whose process is paused until
+    /// the caller puts it back.
+    pub fn move_to_copy(&mut self) -> Machine {
+        let copy = Machine {
+            disk: self.disk.copy_image(),
+            process: Process::Stopped,
+            signing_key: self.signing_key,
+            ..Machine::new(self.settings.clone(), self.seed + 1000)
+        };
+        std::mem::replace(self, copy)
+    }
+
     pub fn wipe_disk(&mut self) {
         self.replace_disk(VirtualDisk::new(self.seed));
     }

@@ -23,7 +23,7 @@ use zonemeta_protocol::{
 };
 
 pub use self::disk::VirtualDisk;
-use self::machine::Machine;
+pub use self::machine::Machine;
 pub use self::network::{Header, Kind, Network, Packet, RuleId};
 pub use self::splits::*;
 pub use machine::START_WALL_MS;

@@ -3,6 +3,7 @@
 //! A worker reports events, and this module orders the steps of the rollback checks, the suspensions, the witnesses and the
 //! boot marker. Each step that another node may rely on waits here for the sync of its log write.
 
+mod restarts;
 mod start;
 mod waits;
 
@@ -11,11 +12,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use zonemeta_liveness::{
-    ArbitrationMessage, HEARTBEAT_INTERVAL, Incarnation, StoredSuspensions, SuspensionKey, Suspensions,
-    Witness,
+    ArbitrationMessage, Confirmation, HEARTBEAT_INTERVAL, Incarnation, StoredSuspensions, SuspensionKey,
+    Suspensions, Witness,
 };
+use zonemeta_protocol::codec::Tagged;
 use zonemeta_protocol::{Feature, MonotonicTime, NodeId, ShardId};
 
+pub(super) use self::restarts::Restarts;
+use self::restarts::{RestartAnnouncer, RestartLog};
 pub use self::start::{ProtectionRecords, StartParameters};
 use super::ShardChecks;
 use super::marker::MarkerUpdate;
@@ -42,6 +46,7 @@ struct NodeState {
     suspensions: Suspensions,
     /// By node, how often `suspensions` was told of a contact.
     contact_counts: BTreeMap<NodeId, u64>,
+    durable_restarts: Arc<Restarts>,
 }
 
 impl NodeState {
@@ -58,6 +63,7 @@ struct Recorder {
     /// `None` until this process has written them.
     written_suspensions: Option<StoredSuspensions>,
     unsynced_write_number: Option<u64>,
+    restart_log: RestartLog,
 }
 
 /// One worker's part in the protection of its node. [`RollbackProtection::start`] creates all of them.
@@ -75,6 +81,7 @@ pub struct RollbackProtection {
     /// For the boot marker, once the write with this number is synced.
     marker_update: Option<(u64, MarkerUpdate)>,
     messages: Vec<(NodeId, ArbitrationMessage)>,
+    announcer: RestartAnnouncer,
 }
 
 fn lock_node(node: &Mutex<NodeState>) -> MutexGuard<'_, NodeState> {
@@ -119,6 +126,12 @@ impl RollbackProtection {
     /// Returns the witnesses for liveness. Call after [`RollbackProtection::handle_tick`].
     pub fn take_senders(&mut self) -> Vec<(NodeId, Witness)> {
         std::mem::take(&mut self.senders)
+    }
+
+    /// Returns the incarnations that other nodes have reported, for liveness.
+    pub fn take_reported_incarnations(&mut self) -> Vec<(NodeId, Incarnation)> {
+        let take_incarnations = |_| lock_node(&self.node).suspensions.take_reported_incarnations();
+        self.recorder.as_ref().map_or(Vec::new(), take_incarnations)
     }
 
     /// Returns the messages to send. Call after each method that takes [`WorkerReplicas`].
@@ -180,6 +193,7 @@ impl RollbackProtection {
     /// Call about once a second. Repeats the delegations, which may be lost, and forgets the checks of replicas that have left.
     pub fn handle_slow_tick<'a>(&mut self, worker: &mut WorkerReplicas<'a, impl ReplicaIterator<'a>>) {
         delegate_states(worker);
+        self.messages.extend(self.announcer.build_messages(worker));
         let replica_ids = BTreeMap::from_iter(worker.replicas.clone().map(Replica::get_key));
         let mut checks = std::mem::take(&mut worker.context.rollback);
         checks.retain_replicas(|shard_id, replica_id| match replica_ids.get(&shard_id) {
@@ -220,6 +234,11 @@ impl RollbackProtection {
     pub fn handle_log_synced<Replicas>(&mut self, worker: &WorkerReplicas<Replicas>, synced_number: u64) {
         self.synced_write_number = synced_number;
         self.apply_marker_update(worker.context);
+        if let Some(restarts) =
+            self.recorder.as_mut().and_then(|recorder| recorder.restart_log.take_synced(synced_number))
+        {
+            lock_node(&self.node).durable_restarts = Arc::new(restarts);
+        }
         if let Some(recorder) = &mut self.recorder
             && recorder.unsynced_write_number.take_if(|number| *number <= synced_number).is_some()
         {
@@ -252,11 +271,18 @@ impl RollbackProtection {
             if recorder.written_suspensions.as_ref() != Some(&suspensions) {
                 recorder.write_suspensions(context, suspensions);
             }
+            recorder.write_confirmations(context, node.suspensions.confirmations.take_unlogged());
+            if recorder.restart_log.start_write(context) {
+                recorder.write_witnesses(context);
+            }
             if recorder.unsynced_write_number.is_none() {
                 self.messages.extend(node.suspensions.take_messages());
             }
         }
-        let view = lock_node(&self.node).suspensions.build_view();
+        let node = lock_node(&self.node);
+        let view = node.suspensions.build_view();
+        worker.context.rollback.durable_restarts = node.durable_restarts.clone();
+        drop(node);
         let previous = std::mem::replace(&mut worker.context.rollback.suspensions, view);
         let is_new = |suspension| !previous.iter_preferred_suspensions().any(|known| known == suspension);
         if worker.context.rollback.suspensions.iter_preferred_suspensions().any(is_new) {
@@ -268,7 +294,9 @@ impl RollbackProtection {
     pub fn write_checkpoint(&mut self, context: &mut ReplicaContext) {
         context.restate_coverage();
         if let Some(recorder) = &mut self.recorder {
-            recorder.write_suspensions(context, lock_node(&self.node).suspensions.build_stored_state());
+            let suspensions = &lock_node(&self.node).suspensions;
+            recorder.write_suspensions(context, suspensions.build_stored_state());
+            recorder.write_confirmations(context, suspensions.confirmations.list_confirmations());
         }
     }
 
@@ -297,6 +325,13 @@ impl Recorder {
         self.witnesses_written_at = context.now.monotonic;
         let witnesses = context.view.peers.iter().map(|peer| (peer.node_id, peer.witnesses.clone()));
         context.append_log_record(&LogRecord::Witnesses(witnesses.collect()));
+    }
+
+    fn write_confirmations(&mut self, context: &mut ReplicaContext, confirmations: Vec<Confirmation>) {
+        if !confirmations.is_empty() {
+            context.append_log_record(&LogRecord::Confirmations(Tagged(confirmations)));
+            self.unsynced_write_number = Some(context.log_write_number);
+        }
     }
 
     fn write_suspensions(&mut self, context: &mut ReplicaContext, suspensions: StoredSuspensions) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
-use zonemeta_liveness::{DiskHistory, Incarnation, StoredSuspensions, Suspensions};
+use zonemeta_liveness::{Confirmations, DiskHistory, Incarnation, StoredSuspensions, Suspensions};
 use zonemeta_protocol::NodeId;
 use zonemeta_storage::StorageResult;
 
@@ -15,6 +15,7 @@ use crate::rollback::{BootMarker, CoveredReplicas, ReplicaKey, RollbackChecks, S
 #[derive(Default)]
 pub struct ProtectionRecords {
     pub(crate) suspensions: StoredSuspensions,
+    pub(crate) confirmations: Confirmations,
     pub(crate) coverage: CoveredReplicas,
     pub(crate) complete_voters: BTreeSet<CompleteVoter>,
 }
@@ -54,10 +55,15 @@ impl RollbackProtection {
         );
         marker.complete_start(&history);
 
-        let suspensions = Suspensions::new(node_id, nonce, worker_count, records.suspensions);
+        let mut suspensions = Suspensions::new(node_id, nonce, worker_count, records.suspensions);
+        suspensions.restore_incarnations(history, records.confirmations);
         let (view, coverage) = (suspensions.build_view(), Arc::new(records.coverage));
         let shards = Arc::new(ShardsUnderCheck::new(records.complete_voters));
-        let node = Arc::new(Mutex::new(NodeState { suspensions, contact_counts: BTreeMap::new() }));
+        let node = Arc::new(Mutex::new(NodeState {
+            suspensions,
+            contact_counts: BTreeMap::new(),
+            durable_restarts: Arc::default(),
+        }));
         let create_worker = |worker_index| {
             let protection = RollbackProtection {
                 worker_index,
@@ -70,6 +76,7 @@ impl RollbackProtection {
                 coverage_write_number: 0,
                 marker_update: None,
                 messages: Vec::new(),
+                announcer: Default::default(),
             };
             (
                 protection,
