@@ -2,9 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use zonemeta_protocol::{ClusterChange, Error, ErrorCode, Hello, NodePlacement, PlacementStatus};
+use zonemeta_protocol::{
+    ClusterChange, Error, ErrorCode, Hello, NodePlacement, PlacementStatus, WIRE_VERSION,
+};
 use zonemeta_transport::{DialOptions, dial};
 
 use crate::output::{print_json, print_line};
@@ -24,11 +26,15 @@ pub struct UpgradeArguments {
     dry_run: bool,
 }
 
-/// The new version is the highest that any node supports, so the error names a node that still has an older build.
+/// The new version is the highest that this program or any node supports, so the error names a node that has an older build.
 pub async fn upgrade_cluster(session: &Session, arguments: &UpgradeArguments) -> Result<()> {
     let status = wait_for_version_reports(session).await?;
     let previous_version = status.cluster_version;
-    let version = status.nodes.iter().filter_map(|node| node.max_version).fold(previous_version, u32::max);
+    let version = status
+        .nodes
+        .iter()
+        .filter_map(|node| node.max_version)
+        .fold(previous_version.max(WIRE_VERSION), u32::max);
     let options = DialOptions { tls: session.tls.clone(), ..DialOptions::default() };
     if version != previous_version {
         let check_node = |node| check_running_build(node, version, &options);
@@ -40,18 +46,10 @@ pub async fn upgrade_cluster(session: &Session, arguments: &UpgradeArguments) ->
         false => session.client.change_cluster(change).await?,
     };
     if !arguments.dry_run {
-        // The repetition of an interrupted command waits too.
-        let nodes = status.nodes.iter().filter(|node| node.is_live || version != previous_version);
-        let deadline = Instant::now() + ADOPTION_TIMEOUT;
-        let wait_for_node = |node| wait_for_adoption(node, version, &options, deadline);
-        stream::iter(nodes).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_DIALS, wait_for_node).await?;
-        if let Some(epoch) = crate::epochs::fetch_epoch(&session.client).await? {
-            // A cluster of 0.3.0 may not have its inventory yet.
-            if session.inventory_path.exists() {
-                crate::epochs::record_epoch(session, epoch).await?;
-            }
-            crate::epochs::wait_for_shards(session, epoch).await?;
-        }
+        // The code of the cause could state that nothing has changed.
+        finish_upgrade(session, &status, version, &options).await.map_err(|error| {
+            anyhow!("the cluster version is now {version}, but the command must be repeated: {error:#}")
+        })?;
     }
     if session.is_json {
         print_json(&serde_json::json!({ "previous_version": previous_version, "version": version }))
@@ -61,6 +59,28 @@ pub async fn upgrade_cluster(session: &Session, arguments: &UpgradeArguments) ->
         let verb = if arguments.dry_run { "can be" } else { "has been" };
         print_line(format_args!("The cluster version {verb} raised from {previous_version} to {version}."))
     }
+}
+
+/// `status` is from before the change to `version`.
+async fn finish_upgrade(
+    session: &Session,
+    status: &PlacementStatus,
+    version: u32,
+    options: &DialOptions,
+) -> Result<()> {
+    // The repetition of an interrupted command waits too.
+    let nodes = status.nodes.iter().filter(|node| node.is_live || version != status.cluster_version);
+    let deadline = Instant::now() + ADOPTION_TIMEOUT;
+    let wait_for_node = |node| wait_for_adoption(node, version, options, deadline);
+    stream::iter(nodes).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_DIALS, wait_for_node).await?;
+    if let Some(epoch) = crate::epochs::fetch_epoch(&session.client).await? {
+        // A cluster of 0.3.0 may not have its inventory yet.
+        if session.inventory_path.exists() {
+            crate::epochs::record_epoch(session, epoch).await?;
+        }
+        crate::epochs::wait_for_shards(session, epoch).await?;
+    }
+    Ok(())
 }
 
 /// A new leader of the controller knows the version of no node.
@@ -87,6 +107,11 @@ async fn check_running_build(node: &NodePlacement, version: u32, options: &DialO
     let problem = match connection.map(|connection| connection.remote_hello) {
         Ok(hello) if hello.node_id != Some(*id) => format!("does not run at {address:?}"),
         Ok(hello) if hello.wire_version < version => format!("supports only version {}", hello.wire_version),
+        Ok(Hello { outdated_proxy: Some(proxy), .. }) => {
+            return Err(Error::invalid_argument(format!(
+                "a proxy of an earlier release is connected to node {id} from {proxy}; expected every proxy to run with version {version}"
+            )));
+        }
         Ok(_) => return Ok(()),
         Err(error) => format!("is down, or unreachable at {address:?} ({error})"),
     };
@@ -111,8 +136,7 @@ async fn wait_for_adoption(
         }
         ensure!(
             Instant::now() < deadline,
-            "the cluster version is {version}, but node {} has not confirmed it within {ADOPTION_TIMEOUT:?}; repeat the \
-             command once that node is reachable",
+            "node {} has not confirmed the version within {ADOPTION_TIMEOUT:?}",
             node.id
         );
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -122,7 +146,7 @@ async fn wait_for_adoption(
 #[cfg(test)]
 mod tests {
     use tokio::net::TcpListener;
-    use zonemeta_protocol::{MIN_WIRE_VERSION, NodeId, WIRE_VERSION};
+    use zonemeta_protocol::{MIN_WIRE_VERSION, NodeId};
 
     use super::*;
 
@@ -132,14 +156,21 @@ mod tests {
         let (id, address) = (NodeId(2), listener.local_addr().unwrap().to_string());
         let node = NodePlacement { id, address, max_version: Some(WIRE_VERSION), ..NodePlacement::default() };
         tokio::spawn(async move {
-            for wire_version in [WIRE_VERSION, MIN_WIRE_VERSION] {
-                let hello = Hello { wire_version, ..Hello::new(None, Some(id)) };
+            let proxy = Some([10, 0, 0, 9].into());
+            for (wire_version, outdated_proxy) in
+                [(WIRE_VERSION, None), (WIRE_VERSION, proxy), (MIN_WIRE_VERSION, None)]
+            {
+                let hello = Hello { wire_version, outdated_proxy, ..Hello::new(None, Some(id)) };
                 zonemeta_transport::accept(listener.accept().await.unwrap().0, &hello, None).await.unwrap();
             }
         });
         let options = DialOptions::default();
         check_running_build(&node, WIRE_VERSION, &options).await.unwrap();
-        for expected in ["node 2 supports only version 6", "node 2 is down"] {
+        for expected in [
+            "a proxy of an earlier release is connected to node 2 from 10.0.0.9",
+            "node 2 supports only version 6",
+            "node 2 is down",
+        ] {
             let error = check_running_build(&node, WIRE_VERSION, &options).await.unwrap_err();
             assert!(error.message.starts_with(expected), "{error}");
         }

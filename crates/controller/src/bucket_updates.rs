@@ -50,7 +50,9 @@ impl Catalog {
     ) -> Option<CatalogEntry> {
         let mut entry = self.get_entry(name);
         entry.updates.published = entry.updates.pending.take_if(|pending| pending == settings)?;
-        find_current(&mut entry, bucket_id)?.is_versioned = settings.versioning;
+        let was_versioned =
+            std::mem::replace(&mut find_current(&mut entry, bucket_id)?.is_versioned, settings.versioning);
+        entry.updates.is_versioning_added |= settings.versioning && !was_versioned;
         Some(self.assign_version(entry))
     }
 

@@ -56,6 +56,9 @@ pub struct UpdateState {
     pub published: BucketSettings,
     /// The result of the unfinished update, which some shards may follow already.
     pub pending: Option<BucketSettings>,
+    /// Whether a finished update has turned versioning on.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_versioning_added: bool,
 }
 
 /// The settings to change. `None` keeps a value.

@@ -4,6 +4,7 @@
 //! A node sends and stores nothing newer than the *cluster version*, which the controller replicates, and raises only
 //! once every node supports it.
 
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,8 @@ pub enum Feature {
     NamedCredentials,
     /// Arbiters store the incarnations that rely on a suspension, and nodes tell each other of their peers' restarts.
     IncarnationReports,
+    /// Nodes refuse a proxy whose wire version is below the cluster version, because it drops the fields that it does not know.
+    CurrentProxies,
 }
 
 impl Feature {
@@ -96,6 +99,9 @@ pub struct Hello {
     pub cluster_id: Option<ClusterId>,
     /// `None` for a client. A node that opens a connection with its ID sends peer messages on it.
     pub node_id: Option<NodeId>,
+    /// From a node: a connected proxy with a lower wire version. It follows the other fields, from version 8 on.
+    #[serde(skip)]
+    pub outdated_proxy: Option<IpAddr>,
 }
 
 impl Hello {
@@ -106,6 +112,7 @@ impl Hello {
             cluster_version: MIN_WIRE_VERSION,
             cluster_id,
             node_id,
+            outdated_proxy: None,
         }
     }
 

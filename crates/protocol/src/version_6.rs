@@ -26,7 +26,8 @@ pub fn tag_unless_hot<T: HotPath + Serialize, S: Serializer>(
     value.serialize(serializer)
 }
 
-/// Like [`tag_unless_hot`]. Only the tagged form has the error of a quota, which wire version 6 cannot decode.
+/// Like [`tag_unless_hot`]. Only the tagged form has the error of a quota, which wire version 6 cannot decode, or a reply
+/// that it would misread.
 #[inline]
 pub(crate) fn serialize_result<S: Serializer>(
     result: &Result<Reply, Rejection>,
@@ -40,6 +41,10 @@ pub(crate) fn serialize_result<S: Serializer>(
         {
             Ok(Reply::Executed(Box::new(Err(Error::invalid_argument(describe_quota(message))))))
         }
+        Ok(reply) if let Some(message) = crate::old_callers::find_version_6_refusal(reply) => match reply {
+            Reply::Executed(_) => Ok(Reply::Executed(Box::new(Err(Error::invalid_argument(message))))),
+            _ => Err(Rejection::InvalidArgument(message)),
+        },
         _ => return tag_unless_hot(result, serializer),
     };
     codec::request_tagging();
@@ -174,11 +179,15 @@ pub(crate) fn has_operation(operation: &Operation) -> bool {
         Write { target, mutation } | WriteToBucket { target, mutation, .. } => {
             has_condition(&target.condition) && has_mutation(mutation)
         }
-        CallShard { request, .. } => has_shard_request(request),
+        // The proxy would drop the later settings of a bucket or of the cluster from these answers.
+        GetBucket { .. } | ListBuckets => false,
+        CallShard { request, .. } => {
+            !matches!(**request, ShardRequest::Control(_)) && has_shard_request(request)
+        }
         CallNode { body, .. } => has_request(body),
         GetObject { .. } | GetVersion { .. } | GetOutcome { .. } | ListObjects(_) | ListVersions(_) => true,
         ListUploads(_) | ListParts(_) | ListGarbage(_) | AcknowledgeGarbage { .. } => true,
-        CreateBucket { .. } | GetBucket { .. } | DeleteBucket { .. } | ListBuckets => true,
+        CreateBucket { .. } | DeleteBucket { .. } => true,
         PurgeBucket { .. } | ResumeBucketDeletion { .. } | LocateKey { .. } | SplitShard { .. } => true,
         operation => matches!(operation, GetStatus | VerifyShard { .. } | Ping),
     }

@@ -1,11 +1,12 @@
 //! The state that a node's threads share.
 
+use std::net::IpAddr;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use zonemeta_engine::SharedScheduler;
 use zonemeta_node::{NodeSettings, SharedMap, WorkerAssignment};
-use zonemeta_protocol::{ClusterId, Hello, NodeId, NodeInfo};
+use zonemeta_protocol::{ClusterId, Hello, MIN_WIRE_VERSION, NodeId, NodeInfo};
 use zonemeta_transport::TlsContext;
 
 use crate::NodeConfig;
@@ -58,6 +59,8 @@ pub(crate) struct Host {
     /// By worker index.
     pub inboxes: Vec<Inbox>,
     pub slow_log: Arc<SlowRequestLog>,
+    /// One for each connection from a proxy of an earlier release.
+    outdated_proxies: Mutex<Vec<Weak<IpAddr>>>,
 }
 
 impl Host {
@@ -72,15 +75,28 @@ impl Host {
             assignment,
             inboxes: (0..worker_count).map(|_| Inbox::new()).collect::<Result<_, _>>()?,
             slow_log: SlowRequestLog::new(),
+            outdated_proxies: Mutex::default(),
             process,
         })
     }
 
     pub fn build_hello(&self) -> Hello {
         let hello = Hello::new(self.cluster_id, Some(self.process.config.id));
-        let cluster_version =
-            self.process.map.get().map_or(hello.cluster_version, |map| map.get_cluster_version());
-        Hello { cluster_version, ..hello }
+        let outdated_proxy =
+            self.outdated_proxies.lock().unwrap().iter().find_map(Weak::upgrade).map(|address| *address);
+        Hello { cluster_version: self.get_cluster_version(), outdated_proxy, ..hello }
+    }
+
+    pub fn get_cluster_version(&self) -> u32 {
+        self.process.map.get().map_or(MIN_WIRE_VERSION, |map| map.get_cluster_version())
+    }
+
+    /// Makes `admin upgrade` refuse until the result is dropped.
+    pub fn register_outdated_proxy(&self, address: IpAddr) -> Arc<IpAddr> {
+        let (registration, mut proxies) = (Arc::new(address), self.outdated_proxies.lock().unwrap());
+        proxies.retain(|proxy| proxy.strong_count() > 0);
+        proxies.push(Arc::downgrade(&registration));
+        registration
     }
 
     pub fn get_metrics(&self) -> &Metrics {

@@ -330,7 +330,7 @@ async fn send_and_read_hello(
 
 async fn send_hello(stream: &mut (impl AsyncWrite + Unpin), hello: &Hello) -> io::Result<()> {
     let mut frame = Vec::new();
-    encode_frame(hello, &mut frame);
+    encode_frame(&(hello, hello.outdated_proxy), &mut frame);
     stream.write_all(&frame).await?;
     stream.flush().await
 }
@@ -346,7 +346,10 @@ async fn read_hello(reader: &mut FrameReader<impl AsyncRead + Unpin>) -> Result<
     })?;
     let version = codec::decode_prefix::<u32>(payload)?.0;
     match codec::decode_prefix(payload) {
-        Ok((hello, _)) if version >= *SUPPORTED_VERSIONS.start() => Ok(hello),
+        Ok((hello, suffix)) if version >= *SUPPORTED_VERSIONS.start() => Ok(Hello {
+            outdated_proxy: codec::decode_prefix(suffix).map_or(None, |(address, _)| address),
+            ..hello
+        }),
         Err(error) if SUPPORTED_VERSIONS.contains(&version) => Err(error.into()),
         _ => Err(TransportError::WireVersion(format!("{version}; expected {SUPPORTED_VERSIONS:?}"))),
     }

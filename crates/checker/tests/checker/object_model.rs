@@ -92,6 +92,7 @@ fn reject_unversioned_overwrite_and_stale_settings_after_update() {
             change_retention_s: 0,
             lifecycle_rules: Vec::new(),
             quota: None,
+            is_versioning_added: false,
             name,
             stripe_count: 1,
             stripe_depth: 0,

@@ -81,5 +81,6 @@ pub(super) fn summarize_bucket(entry: CatalogEntry) -> Option<BucketSummary> {
         change_retention_s,
         lifecycle_rules: entry.updates.published.lifecycle_rules,
         quota: entry.updates.published.quota,
+        is_versioning_added: entry.updates.is_versioning_added,
     })
 }

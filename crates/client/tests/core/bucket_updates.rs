@@ -12,7 +12,11 @@ fn build_settings_with(generation: u64, quota: Quota) -> BucketSettings {
 
 fn build_updated_entry(published: BucketSettings, pending: Option<BucketSettings>) -> CatalogEntry {
     let version = pending.as_ref().map_or(published.generation + 1, |pending| pending.generation);
-    CatalogEntry { version, updates: UpdateState { published, pending }, ..build_entry(&[], Some(1)) }
+    CatalogEntry {
+        version,
+        updates: UpdateState { published, pending, ..Default::default() },
+        ..build_entry(&[], Some(1))
+    }
 }
 
 fn build_begin(last_generation: u64, quota: Quota) -> ControlRequest {

@@ -211,6 +211,7 @@ fn list_buckets_over_several_pages() {
         change_retention_s: 0,
         lifecycle_rules: Vec::new(),
         quota: None,
+        is_versioning_added: false,
         stripe_depth: 0,
         name: BUCKET.into(),
         stripe_count: 2,

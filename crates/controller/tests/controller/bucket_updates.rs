@@ -186,5 +186,8 @@ fn pause_published_and_pending_rules_at_a_recovery() {
     for rule in published.lifecycle_rules.iter_mut().chain(&mut pending.lifecycle_rules) {
         rule.is_paused = true;
     }
-    assert_eq!(read_entry(&mut controller).updates, UpdateState { published, pending: Some(pending) });
+    assert_eq!(
+        read_entry(&mut controller).updates,
+        UpdateState { published, pending: Some(pending), is_versioning_added: false }
+    );
 }

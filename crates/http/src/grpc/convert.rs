@@ -12,13 +12,13 @@ pub(crate) trait Convert<T> {
     fn convert(self) -> Result<T, Error>;
 }
 
-/// Converts between two structs that have the listed fields and no others.
+/// Converts between two structs that have the listed fields and no others, apart from an internal one after `;`.
 macro_rules! convert_fields {
-    ($($source:ty => $target:ty { $($field:ident),* })*) => {
+    ($($source:ty => $target:ty { $($field:ident),* $(; $internal_field:ident)? })*) => {
         $(impl $crate::grpc::Convert<$target> for $source {
             fn convert(self) -> Result<$target, zonemeta_protocol::Error> {
                 type Target = $target;
-                let Self { $($field),* } = self;
+                let Self { $($field,)* $($internal_field: _)? } = self;
                 Ok(Target { $($field: $crate::grpc::Convert::convert($field)?),* })
             }
         })*

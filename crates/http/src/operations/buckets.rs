@@ -81,7 +81,7 @@ convert_fields! {
     BucketPage => proto::BucketList { buckets, next_continuation_token }
     BucketSummary => proto::Bucket {
         name, stripe_count, stripe_depth, versioning, version_floor, created_at, change_retention_s,
-        lifecycle_rules, quota
+        lifecycle_rules, quota; is_versioning_added
     }
     LifecycleRule => proto::LifecycleRule {
         id, prefix, expire_after_s, noncurrent_after_s, abort_uploads_after_s, is_paused

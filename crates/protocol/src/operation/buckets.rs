@@ -27,6 +27,10 @@ pub struct BucketSummary {
     pub lifecycle_rules: Vec<LifecycleRule>,
     #[serde(default, with = "codec::tagged_only")]
     pub quota: Option<Quota>,
+    /// See [`crate::UpdateState::is_versioning_added`]. It is not sent, so only a client of the nodes has it.
+    #[serde(skip)]
+    #[doc(hidden)]
+    pub is_versioning_added: bool,
 }
 
 impl Serialize for BucketSummary {
@@ -41,6 +45,7 @@ impl Serialize for BucketSummary {
             change_retention_s,
             lifecycle_rules,
             quota,
+            is_versioning_added: _,
         } = self;
         // The binary encoding is positional, so it cannot omit a field.
         let has_depth = *stripe_depth > 0 || !serializer.is_human_readable();

@@ -9,8 +9,8 @@ use std::time::Duration;
 use zonemeta_memory::{ChunkedReservation, MemoryClass, Reservation};
 use zonemeta_node::{AdmissionFilter, ConnectionId, Input};
 use zonemeta_protocol::{
-    MAX_CONGESTED_CLIENT_DELAY, MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request, RequestBody,
-    RequestHeader, Response, WritePacer, codec,
+    CallerRelease, MAX_CONGESTED_CLIENT_DELAY, MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request,
+    RequestBody, RequestHeader, Response, WIRE_VERSION, WritePacer, codec,
 };
 use zonemeta_transport::{FrameSocket, Poller, SocketEvent, TransportError, encode_frame};
 
@@ -293,8 +293,12 @@ impl Router {
         connection: ConnectionId,
         Entry { socket, state, .. }: &mut Entry<ClientState>,
     ) -> Result<(), TransportError> {
+        let release = CallerRelease {
+            wire_version: socket.remote_hello.wire_version,
+            is_proxy: state.permit.is_outdated_proxy(),
+        };
         let (origin, mut refused_count) =
-            (RequestOrigin { connection, role: socket.remote_role, received_at }, 0);
+            (RequestOrigin { connection, role: socket.remote_role, release, received_at }, 0);
         let needs_header = !matches!(self.admission_filters[..], [None]);
         let mut has_relay = false;
         while let Some(payload) = socket.take_frame()? {
@@ -349,9 +353,13 @@ impl Router {
 
     #[inline]
     fn accept_request(&mut self, origin: RequestOrigin, request: Request, encoded_bytes: usize) {
-        let RequestOrigin { connection, role, received_at } = origin;
+        let RequestOrigin { connection, role, release, received_at } = origin;
         if let Err(error) = role.authorize_request(&request.body) {
             self.reject_request(connection, request.id, Rejection::PermissionDenied(error.message));
+        } else if release.wire_version < WIRE_VERSION
+            && let Err(error) = release.check_request(self.host.get_cluster_version(), &request.body)
+        {
+            self.reject_request(connection, request.id, Rejection::InvalidArgument(error.message));
         } else if self.local_request_bytes >= MAX_REQUEST_BYTES_PER_ROUND {
             self.reject_request(connection, request.id, OVERLOADED);
         } else {

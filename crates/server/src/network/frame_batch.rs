@@ -22,6 +22,7 @@ pub(crate) struct ResponseHeader {
 pub(crate) struct RequestOrigin {
     pub connection: ConnectionId,
     pub role: Role,
+    pub release: zonemeta_protocol::CallerRelease,
     pub received_at: MonotonicTime,
 }
 

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Runtime;
-use zonemeta_protocol::{NodeId, NodeInfo};
+use zonemeta_protocol::{NodeId, NodeInfo, WIRE_VERSION};
 use zonemeta_transport::{
     DialOptions, FrameSocket, Identity, Role, TransportError, accept_handshake, dial_frame_socket,
 };
@@ -33,12 +33,18 @@ pub(crate) struct ClientPermit {
     share: Option<ConnectionPermit>,
     /// `None` for a node, whose frontend has logged the request with its own caller.
     pub audit: Option<Box<ConnectionAudit>>,
+    /// From [`Host::register_outdated_proxy`].
+    proxy_registration: Option<Arc<IpAddr>>,
 }
 
 impl ClientPermit {
     /// Whether the connection has a node's certificate. Without TLS, every connection has a node's role.
     pub fn is_node(&self) -> bool {
         self.share.is_none()
+    }
+
+    pub fn is_outdated_proxy(&self) -> bool {
+        self.proxy_registration.is_some()
     }
 
     /// Nodes take no share of `limit`: each of their threads has a client.
@@ -49,7 +55,12 @@ impl ClientPermit {
     ) -> Result<ClientPermit, String> {
         let share = (caller.1 != Role::Node).then(|| limit.acquire_permit(caller)).transpose()?;
         connection_count.inc();
-        Ok(ClientPermit { connection_count: connection_count.clone(), share, audit: None })
+        Ok(ClientPermit {
+            connection_count: connection_count.clone(),
+            share,
+            audit: None,
+            proxy_registration: None,
+        })
     }
 }
 
@@ -149,6 +160,9 @@ impl Acceptor {
         permit.audit = identity
             .filter(|_| socket.remote_role != Role::Node)
             .map(|identity| Box::new(ConnectionAudit::new(identity, address)));
+        if matches!(identity, Some(Identity::Proxy(_))) && socket.remote_hello.wire_version < WIRE_VERSION {
+            permit.proxy_registration = Some(self.host.register_outdated_proxy(address));
+        }
         // Without TLS a node's own client, which reports to the controller, looks like any other local process.
         if self.host.process.tls.is_none() {
             socket.remote_role = Role::Node;

@@ -15,8 +15,8 @@ use zonemeta_http::{Caller, Execution, MAX_TIMEOUT_MS, SLOW_CALLS};
 use zonemeta_memory::MemoryClass;
 use zonemeta_protocol::codec::Positional;
 use zonemeta_protocol::{
-    EncodedOperation, Error, ErrorCode, Hello, Output, ProxyRouting, Rejection, Reply, Request, RequestBody,
-    Response,
+    CallerRelease, EncodedOperation, Error, ErrorCode, Hello, Output, ProxyRouting, Rejection, Reply,
+    Request, RequestBody, Response,
 };
 use zonemeta_transport::{
     Connection, FrameReader, FrameSender, Handshake, SendError, TransportError, accept,
@@ -45,6 +45,7 @@ struct CallerConnection {
     /// Whether an operator command has been sent on to the caller's next proxy since this one was last ready.
     has_refused_command: AtomicBool,
     limited_permits: Arc<Semaphore>,
+    release: CallerRelease,
 }
 
 struct ResponseQueue {
@@ -147,6 +148,7 @@ impl Proxy {
                 proxy: self,
                 reads_tagged_messages: stream.remote_hello.reads_tagged_messages(),
             }),
+            release: CallerRelease { wire_version: stream.remote_hello.wire_version, is_proxy: false },
             has_refused_command: false.into(),
             limited_permits: Semaphore::new(MAX_LIMITED_OPERATION_COUNT).into(),
         };
@@ -238,6 +240,7 @@ impl CallerConnection {
         let operation =
             encoded.decode_operation().map_err(|error| Rejection::InvalidArgument(error.to_string()))?;
         let execution = self.caller.authorize_operation(&operation).map_err(convert_refusal)?;
+        self.release.check_operation(&operation).map_err(convert_refusal)?;
         let timeout = Duration::from_millis(MAX_TIMEOUT_MS.min(timeout_ms.into()));
         let options = Options::with_timeout(timeout - MAX_RESPONSE_MARGIN.min(timeout / 20));
         if execution == Execution::Direct {

@@ -188,6 +188,7 @@ mod tests {
             let origin = RequestOrigin {
                 connection: ConnectionId(1),
                 role: Role::Node,
+                release: zonemeta_protocol::CallerRelease { wire_version: 8, is_proxy: false },
                 received_at: MonotonicTime(0),
             };
             let mut batch = RequestBatch::default();

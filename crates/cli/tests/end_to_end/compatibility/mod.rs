@@ -243,7 +243,12 @@ async fn refuse_rolling_upgrade_from_cluster_version_5_and_change_nothing() {
         let cluster_id =
             zonemeta_node::Disk::read_cluster_id(&zonemeta_storage::OsFileSystem, &data_directory);
         let node_id = Some(zonemeta_protocol::NodeId(2));
-        let hello = Hello { wire_version, min_wire_version: 5, cluster_version: 5, cluster_id, node_id };
+        let hello = Hello {
+            wire_version,
+            min_wire_version: 5,
+            cluster_version: 5,
+            ..Hello::new(cluster_id, node_id)
+        };
         tokio::spawn(async move { accept(listener.accept().await.unwrap().0, &hello, None).await.map(drop) });
         let output = run_command(build_command(PROGRAM).args(["node", "--config"]).arg(config_path));
         assert!(output.stderr.contains("node 2 runs below cluster version 6"), "{output:?}");
