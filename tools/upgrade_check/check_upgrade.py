@@ -1,6 +1,6 @@
 """Runs the previous release's promise check, proxy and command line through an upgrade, a rollback and `admin upgrade`.
 
-scripts/check-upgrade puts that release's tools/promise_check on PYTHONPATH. Exits with status 1 on any violation.
+scripts/check-upgrade-under-load puts that release's tools/promise_check on PYTHONPATH. Exits with status 1 on any violation.
 """
 
 import argparse
