@@ -5,6 +5,7 @@
 **Symptom.** The controller's survivor had missed 14,000 creations. The recovery exited with 0, and 4,551 buckets were gone.
 
 **Cause.** The planner truncated the copied entries to one request of 4 MiB. It also read only the copy with the highest version. That copy lacks a name that has changed again beyond its version, and the entries that other nodes have from peers.
+A proposal's catalog version could also count the entries of later proposals, which the recovery then took for present.
 Catalog pages were bounded by a count that ignored lifecycle rules, so one could exceed a frame.
 
 **Fix.** The planner merges the later entries of every answering node. It sends those beyond the first page in `StageCatalogEntries`, and the survivor refuses an order unless it has them all.
@@ -14,4 +15,4 @@ Catalog pages were bounded by a count that ignored lifecycle rules, so one could
 
 **Cost.** Each answering node sends the entries that the survivor lacks. A page's entries are encoded once more to measure them.
 
-**Tests.** `keep_copied_buckets_beyond_one_request_and_pause_their_rules`, `merge_the_copies_of_all_nodes` and `count_lifecycle_rules_toward_the_size_of_a_catalog_page`.
+**Tests.** `keep_copied_buckets_beyond_one_request_and_pause_their_rules`, `merge_the_copies_of_all_nodes`, `commit_no_catalog_version_before_its_entry` and `count_lifecycle_rules_toward_the_size_of_a_catalog_page`.

@@ -22,7 +22,8 @@ fn parse_limit(text: &str) -> Result<Limit, std::num::ParseIntError> {
 }
 
 fn parse_rules(text: &str) -> serde_json::Result<LifecycleRules> {
-    serde_json::from_str(text)
+    // Windows editors and PowerShell write a byte order mark.
+    serde_json::from_str(text.strip_prefix('\u{feff}').unwrap_or(text))
 }
 
 #[derive(clap::Subcommand)]
@@ -270,4 +271,15 @@ fn format_buckets(buckets: &[BucketSummary]) -> String {
         ["NAME", "STRIPES", "CREATED", "VERSIONING", "STRIPE DEPTH", "CHANGE FEED"],
         rows,
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parse_rules_after_a_byte_order_mark() {
+        let expected = LifecycleRule { expire_after_s: Some(5), ..Default::default() };
+        assert_eq!(parse_rules("\u{feff}[{\"expire_after_s\": 5}]").unwrap().0, [expected]);
+    }
 }

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
-use zonemeta_client::Options;
+use anyhow::{Context, Result, bail};
+use zonemeta_client::{Client, Options};
 use zonemeta_http::DEFAULT_TIMEOUT_MS;
 use zonemeta_protocol::{
     ControlResponse, Credential, CredentialRequest, CredentialResponse, CredentialRole, Error, ErrorCode,
@@ -13,7 +13,7 @@ use zonemeta_provisioning::NodeGenerator;
 use zonemeta_transport::Role;
 
 use crate::catalog::call_controller;
-use crate::output::{format_table_with_header, print_json, print_line, quote_shell_word};
+use crate::output::{format_table_with_header, print_json, print_line, print_notice, quote_shell_word};
 use crate::session::Session;
 
 #[derive(clap::Subcommand)]
@@ -46,7 +46,8 @@ pub struct GrantArguments {
     /// read-only, read-write, or administrator with --all-buckets [default for a new credential: read-only]
     #[arg(long, value_parser = parse_role)]
     role: Option<CredentialRole>,
-    /// A bucket that the credential may use. Repeat it, or separate names by commas. An update replaces the list
+    /// A bucket that the credential may use. Repeat it, or separate names by commas. An update replaces the list, and
+    /// also grants a bucket that was created again
     #[arg(long = "bucket", value_name = "BUCKET", value_delimiter = ',')]
     buckets: Vec<String>,
     /// Give the role for the whole cluster
@@ -67,6 +68,7 @@ impl GrantArguments {
             grant.buckets.sort();
             grant.buckets.dedup();
         }
+        grant.bindings.clear();
         grant.validate().map(|()| grant)
     }
 }
@@ -85,6 +87,7 @@ pub async fn run_credential_command(session: &Session, command: CredentialComman
                 has_all_buckets: false,
                 buckets: Vec::new(),
                 revocation_timeout_s: MIN_REVOCATION_TIMEOUT_S,
+                bindings: Default::default(),
             };
             let grant = grant.apply_to(defaults)?;
             validate_credential_name(&name)?;
@@ -97,8 +100,11 @@ pub async fn run_credential_command(session: &Session, command: CredentialComman
             if let Some(cluster_id) = tls.get_cluster_id() {
                 generator = generator.bind_cluster(cluster_id)?;
             }
-            let credential = put_credential(session, &name, 0, grant).await?;
-            let directory = generator.write_credential(&name)?;
+            let credential = put_credential(session, &name, 0, grant, true).await?;
+            let directory = generator.write_credential(&name).with_context(|| {
+                format!("credential {name:?} is registered, but has no certificate yet; repeat the command")
+            })?;
+            record_credential(session, cluster_version, &credential).await?;
             if session.is_json {
                 return print_json(&serde_json::json!({ "credential": credential, "directory": directory }));
             }
@@ -112,21 +118,51 @@ pub async fn run_credential_command(session: &Session, command: CredentialComman
         CredentialCommand::Update { name, grant } => {
             let current =
                 request_credential(session, &name, CredentialRequest::Get { name: name.clone() }).await?;
+            let rebinds_names = !grant.buckets.is_empty();
             let grant = grant.apply_to(current.grant.ok_or_else(|| build_revoked_error(&name))?)?;
-            print_credential(session, put_credential(session, &name, current.version, grant).await?)
+            let credential = put_credential(session, &name, current.version, grant, rebinds_names).await?;
+            record_credential(session, cluster_version, &credential).await?;
+            print_credential(session, credential)
         }
         CredentialCommand::Revoke { name } => {
             let request = CredentialRequest::Revoke { name: name.clone() };
-            print_credential(session, request_credential(session, &name, request).await?)
+            let credential = request_credential(session, &name, request).await?;
+            record_credential(session, cluster_version, &credential).await?;
+            print_credential(session, credential)
         }
         CredentialCommand::List => {
-            let credentials = list_credentials(session).await?;
+            let credentials = list_credentials(&session.client, build_options(session)).await?;
             if session.is_json {
                 return print_json(&serde_json::json!({ "credentials": credentials }));
             }
             print_line(format_credentials(&credentials))
         }
     }
+}
+
+/// Writes a change to the inventory, from which `admin recover` restores it. It follows the change, so that no problem with the
+/// inventory delays a revocation.
+async fn record_credential(session: &Session, cluster_version: u32, credential: &Credential) -> Result<()> {
+    let risk = format!("Credential {:?} has changed, but `admin recover` could undo that.", credential.name);
+    if !Feature::RecordedCredentials.is_enabled(cluster_version) {
+        print_notice(format_args!("{risk} `zonemeta admin upgrade` records it in the inventory."));
+        return Ok(());
+    }
+    let result = session.update_optional_inventory(|next| next.merge_credentials([credential.clone()])).await;
+    if !matches!(result, Ok(true)) {
+        print_notice(format_args!(
+            "{risk} Run `zonemeta admin update-inventory` with the cluster's --inventory."
+        ));
+    }
+    result.map(drop).map_err(|error| anyhow::anyhow!("cannot update the inventory: {error:#}"))
+}
+
+/// Returns what the inventory must have of the credentials, by name.
+pub async fn list_recorded_credentials(client: &Client) -> Result<Vec<Credential>> {
+    if !Feature::RecordedCredentials.is_enabled(client.get_placement(None).await?.cluster_version) {
+        return Ok(Vec::new());
+    }
+    list_credentials(client, Options::default()).await
 }
 
 fn build_revoked_error(name: &str) -> Error {
@@ -141,10 +177,13 @@ async fn put_credential(
     name: &str,
     last_version: u64,
     grant: Grant,
+    rebinds_names: bool,
 ) -> Result<Credential> {
-    let request = CredentialRequest::Put { name: name.to_owned(), last_version, grant: grant.clone() };
+    let request =
+        CredentialRequest::Put { name: name.to_owned(), last_version, grant: grant.clone(), rebinds_names };
     let credential = request_credential(session, name, request).await?;
-    if *credential.grant.as_ref().ok_or_else(|| build_revoked_error(name))? != grant {
+    let stored = credential.grant.clone().ok_or_else(|| build_revoked_error(name))?;
+    if (Grant { bindings: Default::default(), ..stored }) != grant {
         let message = format!(
             "credential {name:?} exists with other settings; see `admin credential list`, and change it with `admin credential update`"
         );
@@ -153,16 +192,23 @@ async fn put_credential(
     Ok(credential)
 }
 
-async fn send_request(session: &Session, request: CredentialRequest) -> Result<CredentialResponse> {
-    let timeout = session.timeout.unwrap_or(std::time::Duration::from_millis(DEFAULT_TIMEOUT_MS));
-    match call_controller(&session.client, Options::with_timeout(timeout), request.into()).await? {
+fn build_options(session: &Session) -> Options {
+    Options::with_timeout(session.timeout.unwrap_or(std::time::Duration::from_millis(DEFAULT_TIMEOUT_MS)))
+}
+
+async fn send_request(
+    client: &Client,
+    options: Options,
+    request: CredentialRequest,
+) -> Result<CredentialResponse> {
+    match call_controller(client, options, request.into()).await? {
         ControlResponse::Credential(response) => Ok(response),
         _ => bail!("the controller's reply is not a CredentialResponse"),
     }
 }
 
 async fn request_credential(session: &Session, name: &str, request: CredentialRequest) -> Result<Credential> {
-    match send_request(session, request).await? {
+    match send_request(&session.client, build_options(session), request).await? {
         CredentialResponse::Credential(Some(credential)) => Ok(credential),
         _ => bail!(Error::invalid_argument(format!(
             "the credential name is {name:?}; expected one that `admin credential list` prints"
@@ -171,11 +217,11 @@ async fn request_credential(session: &Session, name: &str, request: CredentialRe
 }
 
 /// Returns them by name.
-async fn list_credentials(session: &Session) -> Result<Vec<Credential>> {
+async fn list_credentials(client: &Client, options: Options) -> Result<Vec<Credential>> {
     let (mut credentials, mut after_version) = (std::collections::BTreeMap::new(), 0);
     loop {
         let request = CredentialRequest::ListChanges { after_version };
-        let CredentialResponse::Changes(changes) = send_request(session, request).await? else {
+        let CredentialResponse::Changes(changes) = send_request(client, options, request).await? else {
             bail!("the controller sent a malformed reply to ListChanges");
         };
         for credential in changes.credentials {

@@ -12,13 +12,11 @@ use zonemeta_protocol::{
 };
 
 use crate::catalog::call_controller;
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, print_notice};
 use crate::recover::call_node;
 use crate::session::Session;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
-/// Concurrent imports each hold the inventory for one update.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const CONCURRENT_REQUEST_COUNT: usize = 32;
 
@@ -66,26 +64,17 @@ pub async fn advance_epoch(session: &Session, min_epoch: RecoveryEpoch) -> Resul
     validate_range("the recovery epoch", min_epoch, RecoveryEpoch(0), RecoveryEpoch::MAX_FOR_FLOORS)?;
     let is_recorded = record_epoch(session, min_epoch).await?;
     let epoch = if is_recorded { min_epoch } else { store_epoch_on_nodes(session, min_epoch).await? };
-    let status = call_epochs(&session.client, EpochRequest::Advance(epoch)).await?;
+    let status = call_epochs(&session.client, EpochRequest::Advance(epoch)).await.inspect_err(|_| {
+        print_notice(format_args!(
+            "Epoch {epoch} is recorded, so the next recovery takes a later one. Repeat the command."
+        ));
+    })?;
     Ok(status.context("the controller has no recovery epoch")?.epoch)
 }
 
 /// Returns false if the session has no inventory.
 pub async fn record_epoch(session: &Session, epoch: RecoveryEpoch) -> Result<bool> {
-    let deadline = Instant::now() + LOCK_TIMEOUT;
-    let mut inventory = loop {
-        match session.lock_optional_inventory().await {
-            Ok(Some(inventory)) => break inventory,
-            Ok(None) => return Ok(false),
-            Err(error) if Instant::now() >= deadline => return Err(error),
-            Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
-        }
-    };
-    inventory.update(|next| {
-        next.epoch = next.epoch.max(epoch);
-        Ok(())
-    })?;
-    Ok(true)
+    session.update_optional_inventory(|next| next.epoch = next.epoch.max(epoch)).await
 }
 
 /// Any node can be the only one that survives, so each must store the epoch.

@@ -7,7 +7,7 @@ use zonemeta_protocol::{
 };
 
 use crate::backup::RESTORE_HOLD_PREFIX;
-use crate::output::format_table_with_header;
+use crate::output::{format_table_with_header, print_notice};
 use crate::session::Session;
 
 /// 1,000 years. The hold of a restore expires in the year 9999.
@@ -61,8 +61,13 @@ pub async fn run_hold_command(session: &Session, command: HoldCommand) -> Result
                     && hold.expires_at.0 > hold.created_at.0 + MIN_PERMANENT_HOLD_MS
                     && hold.state != HoldState::Released
             });
-            for hold in &holds {
-                client.release_garbage_hold(hold.hold_id).await?;
+            for (released_count, hold) in holds.iter().enumerate() {
+                client.release_garbage_hold(hold.hold_id).await.inspect_err(|_| {
+                    print_notice(format_args!(
+                        "Released {released_count} of {} holds of restores.",
+                        holds.len()
+                    ));
+                })?;
             }
             return session
                 .print_result(Output::Done, &format!("Released {} holds of restores", holds.len()));
@@ -92,7 +97,15 @@ pub async fn run_hold_command(session: &Session, command: HoldCommand) -> Result
                     HoldRequest::Release { hold_id, is_recorded }.into(),
                     session.timeout.map_or_else(Options::default, Options::with_timeout),
                 )
-                .await?;
+                .await
+                .inspect_err(|_| {
+                    if is_recorded {
+                        print_notice(format_args!(
+                            "The inventory lists hold {hold_id} as released, so a restore no longer relies on it. The hold may \
+                             still be in force; repeat the command."
+                        ));
+                    }
+                })?;
             return session.print_result(Output::Done, &format!("Released hold {hold_id}"));
         }
     };
@@ -106,12 +119,7 @@ async fn record_release(session: &Session, hold_id: u64) -> Result<bool> {
     if session.client.list_garbage_holds().await?.holds.iter().all(|hold| hold.hold_id != hold_id) {
         return Ok(false);
     }
-    let Some(mut inventory) = session.lock_optional_inventory().await? else { return Ok(false) };
-    inventory.update(|next| {
-        next.released_hold_ids.insert(hold_id);
-        Ok(())
-    })?;
-    Ok(true)
+    session.update_optional_inventory(|next| _ = next.released_hold_ids.insert(hold_id)).await
 }
 
 fn format_holds(holds: &[GarbageHold]) -> String {

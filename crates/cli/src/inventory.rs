@@ -1,6 +1,7 @@
 //! `zonemeta admin update-inventory`, and the other commands' access to the inventory.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
@@ -15,25 +16,65 @@ use crate::output::{format_table_with_header, print_json, print_line, print_noti
 use crate::session::Session;
 
 const CONCURRENT_REQUEST_COUNT: usize = 16;
+/// Concurrent imports each hold the inventory for one update.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Session {
     pub async fn fetch_cluster_id(&self) -> Result<ClusterId> {
         Ok(fetch_registries(&self.client).await?[0].cluster_id)
     }
 
+    /// Fails with `permission_denied` unless the caller is an administrator. The inventory forgets nothing, so a command
+    /// must not write it before a request that is then denied. Needs no controller.
+    async fn require_administrator(&self) -> Result<(), Error> {
+        let mut result = Err(Error::new(ErrorCode::RetryLater, "no node answers"));
+        for node in self.client.get_status().await?.nodes.iter().filter(|node| node.is_live) {
+            result = crate::recover::call_node(self, node.id, RequestBody::GetClusterVersion).await.map(drop);
+            if !result.as_ref().is_err_and(|error| error.code == ErrorCode::RetryLater) {
+                break;
+            }
+        }
+        result
+    }
+
+    /// Returns false if the session has no inventory. Waits briefly for one that is in use.
+    pub async fn update_optional_inventory(&self, change: impl FnOnce(&mut Inventory)) -> Result<bool> {
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        let mut inventory = loop {
+            match self.lock_optional_inventory().await {
+                Ok(Some(inventory)) => break inventory,
+                Ok(None) => return Ok(false),
+                Err(error) if is_denial(&error) || Instant::now() >= deadline => return Err(error),
+                Err(_) => tokio::time::sleep(LOCK_POLL_INTERVAL).await,
+            }
+        };
+        inventory.update(|next| {
+            change(next);
+            Ok(())
+        })?;
+        Ok(true)
+    }
+
     /// Fails if the inventory is missing, in use or that of another cluster. Needs no controller.
     pub async fn lock_inventory(&self) -> Result<LockedInventory> {
+        self.require_administrator().await?;
         open_inventory(&self.inventory_path, self.fetch_cluster_id().await?)
     }
 
     /// For a command that also works without an inventory. Returns `None` if --inventory is not set, and the default file
     /// is missing or that of another cluster.
     pub async fn lock_optional_inventory(&self) -> Result<Option<LockedInventory>> {
+        self.require_administrator().await?;
         let (path, cluster_id) = (&self.inventory_path, self.fetch_cluster_id().await?);
         let is_selected =
             self.is_inventory_named || (path.exists() && Inventory::load(path)?.cluster_id == cluster_id);
         is_selected.then(|| open_inventory(path, cluster_id)).transpose()
     }
+}
+
+fn is_denial(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Error>().is_some_and(|error| error.code == ErrorCode::PermissionDenied)
 }
 
 fn open_inventory(path: &Path, cluster_id: ClusterId) -> Result<LockedInventory> {
@@ -88,34 +129,46 @@ pub async fn update_inventory(client: &Client, path: &Path) -> Result<Inventory>
         Err(error) if error.code == ErrorCode::RetryLater => None,
         Err(error) => return Err(error.into()),
     };
-    let mut holds = Vec::new();
+    let (mut holds, mut credentials) = (Vec::new(), Vec::new());
     if registered.is_some() {
         let controller_epoch = crate::epochs::fetch_epoch(client).await?;
         epoch = epoch.max(controller_epoch);
         if controller_epoch.is_some() {
             holds = client.list_garbage_holds().await?.holds;
+            credentials = crate::credentials::list_recorded_credentials(client).await?;
         }
     }
     nodes.extend(registered.iter().flatten().cloned());
-    if !path.try_exists()? {
-        let mut inventory = Inventory::new(cluster_id);
-        inventory.insert_nodes(&nodes)?;
-        inventory.create_file(path)?;
-    }
-    let mut inventory = open_inventory(path, cluster_id)?;
-    inventory.update(|next| {
-        next.epoch = next.epoch.max(epoch.unwrap_or_default());
-        let released = holds.iter().filter(|hold| hold.state == HoldState::Released);
-        next.released_hold_ids.extend(released.map(|hold| hold.hold_id));
-        next.insert_nodes(&nodes)
-    })?;
-    let Some(registered) = registered else {
-        print_notice(
+    // Every request precedes the first write, so that a failure changes nothing.
+    let existing = path.try_exists()?.then(|| open_inventory(path, cluster_id)).transpose()?;
+    let mut updated = existing.as_deref().cloned().unwrap_or_else(|| Inventory::new(cluster_id));
+    updated.epoch = updated.epoch.max(epoch.unwrap_or_default());
+    let released = holds.iter().filter(|hold| hold.state == HoldState::Released);
+    updated.released_hold_ids.extend(released.map(|hold| hold.hold_id));
+    updated.merge_credentials(credentials);
+    updated.insert_nodes(&nodes)?;
+    match registered {
+        Some(registered) => retire_removed_nodes(client, &mut updated, &registered).await?,
+        None => print_notice(
             "The controller does not answer, so a node is missing if it is down, no running node knows it and its \
              directory is not beside the inventory. Add any such node to [[nodes]] before a recovery.",
-        );
-        return Ok(inventory.clone());
-    };
+        ),
+    }
+    match existing {
+        Some(mut inventory) => inventory.update(|next| {
+            next.clone_from(&updated);
+            Ok(())
+        })?,
+        None => updated.create_file(path)?,
+    }
+    Ok(updated)
+}
+
+async fn retire_removed_nodes(
+    client: &Client,
+    inventory: &mut Inventory,
+    registered: &[NodeInfo],
+) -> Result<()> {
     for node in inventory.list_active_nodes() {
         // With a known zone and an address that no node has, only its removal makes the controller refuse the node.
         let node = NodeInfo { address: "unused.invalid:1".into(), ..node };
@@ -123,10 +176,10 @@ pub async fn update_inventory(client: &Client, path: &Path) -> Result<Inventory>
             && registered.iter().any(|other| other.zone == node.zone)
             && !can_register_node(client, &node).await?
         {
-            inventory.update(|next| next.retire_nodes(&[node.id]))?;
+            inventory.retire_nodes(&[node.id])?;
         }
     }
-    Ok(inventory.clone())
+    Ok(())
 }
 
 /// For a node that the registry lacks: false if it was decommissioned, and true if a recovery has lost its registration.

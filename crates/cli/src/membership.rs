@@ -84,7 +84,9 @@ pub async fn add_nodes(session: &Session, arguments: &AddArguments) -> Result<()
     // The inventory never forgets a node, so the controller validates the change first.
     session.client.get_placement(Some(change.clone())).await?;
     inventory.update(|next| next.insert_nodes(&added))?;
-    session.client.change_cluster(change).await?;
+    session.client.change_cluster(change).await.inspect_err(|_| {
+        print_notice("The inventory lists the nodes, and the controller may lack them. Repeat the command.");
+    })?;
     let paths = configs.iter().map(|config| generator.write_node(config)).collect::<Result<Vec<_>>>();
     let paths =
         paths.context("the nodes are registered, but have no configurations yet; repeat the command")?;

@@ -77,6 +77,8 @@ async fn finish_upgrade(
         // A cluster of 0.3.0 may not have its inventory yet.
         if session.inventory_path.exists() {
             crate::epochs::record_epoch(session, epoch).await?;
+            let credentials = crate::credentials::list_recorded_credentials(&session.client).await?;
+            session.update_optional_inventory(|next| next.merge_credentials(credentials)).await?;
         }
         crate::epochs::wait_for_shards(session, epoch).await?;
     }

@@ -93,7 +93,7 @@ struct Batch {
 
 fn is_get(operation: &Operation) -> bool {
     matches!(
-        operation,
+        operation.get_unbound(),
         Operation::GetObject { .. } | Operation::GetVersion { .. } | Operation::GetRecordOrMarker { .. }
     )
 }

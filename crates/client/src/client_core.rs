@@ -74,6 +74,10 @@ impl ClientCore {
     ) -> OperationId {
         self.router.set_time(now);
         self.router.record_attempt_timeout(options.attempt_timeout);
+        let (operation, binding) = match operation {
+            Operation::Bound { binding, operation } => (*operation, Some(binding)),
+            operation => (operation, None),
+        };
         let validation = validate_operation(&operation, &options);
         let (charge, has_room) = self.memory.charge_operation(&operation, is_forwarded);
         let shared_read = SharedRead::from_operation(&operation).filter(|_| self.get_map().is_some());
@@ -81,7 +85,7 @@ impl ClientCore {
         if is_forwarded && let Task::Object(task) = &mut task {
             task.keep_record_packed();
         }
-        let progress = Progress::new(options, now.monotonic);
+        let progress = Progress::new(options, binding, now.monotonic);
         let key = self.operations.insert(RunningOperation { task, progress, charge, shared_read });
         match validation.and_then(|()| self.admit_operation(key, has_room)) {
             Err(error) => self.finish_operation(key, Err(error)),

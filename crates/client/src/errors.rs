@@ -30,3 +30,11 @@ pub(crate) fn build_outcome_unknown(cause: &Error, request_id: Option<RequestId>
     };
     Error { request_id, ..Error::new(ErrorCode::OutcomeUnknown, format!("{}; {advice}", cause.message)) }
 }
+
+pub(crate) fn build_binding_denial(bucket: &str) -> Error {
+    let message = format!(
+        "the credential is for another bucket that has had the name {bucket:?}; an administrator can grant the present one \
+         with `zonemeta admin credential update --bucket`"
+    );
+    Error::new(ErrorCode::PermissionDenied, message)
+}

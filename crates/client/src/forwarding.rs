@@ -70,7 +70,8 @@ impl Forwarder<'_> {
         id: u64,
         sink: Arc<dyn ReplySink>,
     ) {
-        let (is_read, is_lookup) = (operation.is_read(), matches!(operation, Operation::GetObject { .. }));
+        let (is_read, is_lookup) =
+            (operation.is_read(), matches!(operation.get_unbound(), Operation::GetObject { .. }));
         let label = OperationLabel::from_operation(&operation);
         let request = ForwardedRequest { id, received_at: self.now.monotonic, is_read, is_lookup, label };
         self.driver.start_operation(self.now, operation, options, Recipient::Caller(sink, request));

@@ -23,10 +23,6 @@ pub struct CatalogCache {
     version: u64,
 }
 
-fn iter_bucket_ids(entry: &CatalogEntry) -> impl Iterator<Item = BucketId> {
-    entry.deleted.iter().chain(&entry.current).map(|bucket| bucket.layout.bucket_id)
-}
-
 impl CatalogCache {
     /// `entries` must include every change up to `version`.
     pub fn new(version: u64, entries: Vec<CatalogEntry>) -> CatalogCache {
@@ -93,9 +89,9 @@ impl CatalogCache {
                 let entry = Arc::new(entry);
                 if let Some(previous) = self.entries.insert(entry.name.clone(), entry.clone()) {
                     self.entries_by_version.remove(&previous.version);
-                    iter_bucket_ids(&previous).for_each(|id| _ = self.entries_by_bucket_id.remove(&id));
+                    previous.iter_bucket_ids().for_each(|id| _ = self.entries_by_bucket_id.remove(&id));
                 }
-                self.entries_by_bucket_id.extend(iter_bucket_ids(&entry).map(|id| (id, entry.clone())));
+                self.entries_by_bucket_id.extend(entry.iter_bucket_ids().map(|id| (id, entry.clone())));
                 self.entries_by_version.insert(entry.version, entry);
                 has_changed = true;
             }

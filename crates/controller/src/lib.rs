@@ -2,6 +2,7 @@
 
 mod administration;
 mod arbiter_needs;
+mod bucket_bindings;
 mod bucket_updates;
 mod cache;
 mod catalog;
@@ -29,4 +30,6 @@ pub use catalog::{
     COPY_BYTES_PER_NAME, MAX_DELETED_BUCKETS_PER_NAME, collect_page, compute_max_name_count, is_page_full,
 };
 pub use machine::ControlMachine;
-pub use recovery::{read_catalog_version, recover_machine_state, write_later_entries};
+pub use recovery::{
+    read_catalog_version, recover_machine_state, write_later_credentials, write_later_entries,
+};

@@ -42,6 +42,8 @@ type Response = (ReplyId, Result<Reply, Rejection>);
 struct Waiters {
     responses: Vec<Response>,
     operations: Vec<Operation>,
+    /// Of the proposal's first catalog entry.
+    first_entry_version: Option<u64>,
 }
 
 enum LoadState {
@@ -375,6 +377,9 @@ impl ControlMachine {
             if has_bucket {
                 self.remove_fences(name);
             }
+            if matches!(request, ControlRequest::CreateBucket { .. }) {
+                self.bind_new_bucket(name);
+            }
         } else {
             validate_bucket_name(name)?;
         }
@@ -387,6 +392,7 @@ impl ControlMachine {
         for (key, value) in [rows::encode_entry(&entry)].into_iter().chain(rows::encode_updates(&entry)) {
             batch.put_row(&key, &value);
         }
+        self.waiters.back_mut().expect("a batch is open").first_entry_version.get_or_insert(entry.version);
         self.insert_entry(now, entry);
     }
 
@@ -472,6 +478,7 @@ impl ControlMachine {
         }
         self.load_epoch(context);
         self.start_reconciliation(context);
+        self.complete_all_bindings();
         if let LoadState::Loading(requests) = std::mem::replace(&mut self.load_state, LoadState::Loaded) {
             for (reply_id, request) in requests {
                 self.serve_request(context, reply_id, request);
@@ -513,10 +520,16 @@ impl StateMachine for ControlMachine {
         Ok(())
     }
 
-    /// The counters may be ahead of the batch. If later batches are lost, that only skips IDs and versions.
+    /// The counters may be ahead of the batch. If later batches are lost, that only skips IDs and versions. The catalog
+    /// version excludes their entries, because a recovery takes only those above it from the nodes' copies.
     fn take_proposal(&mut self, _context: &mut MachineContext<'_>) -> Option<Proposal> {
         let batch = self.batches.pop_front()?.take_batch();
-        Some(Proposal { batch, machine_state: self.catalog.counters.encode().into() })
+        let mut later_waiters = self.waiters.range(self.waiters.len() - self.batches.len()..);
+        let mut counters = self.catalog.counters;
+        if let Some(version) = later_waiters.find_map(|waiters| waiters.first_entry_version) {
+            counters.catalog_version = version - 1;
+        }
+        Some(Proposal { batch, machine_state: counters.encode().into() })
     }
 
     fn handle_applied(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {

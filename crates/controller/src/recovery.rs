@@ -1,6 +1,6 @@
 //! The controller's part in the recovery from a lost quorum.
 
-use zonemeta_protocol::RecoveryEpoch;
+use zonemeta_protocol::{CONTROLLER_COUNTS_PER_ERA, Credential, RecoveryEpoch};
 use zonemeta_storage::StorageResult;
 
 use crate::counters::Counters;
@@ -29,4 +29,23 @@ pub fn write_later_entries<'a>(
         let rows = [crate::rows::encode_entry(entry)].into_iter().chain(crate::rows::encode_updates(entry));
         rows.for_each(|(key, value)| builder.put_row(&key, &value));
     }
+}
+
+/// Adds the rows of those `credentials`, from the inventory, that are later than the stored ones. They get the first versions
+/// of `epoch`, because another recovery may have assigned theirs.
+pub fn write_later_credentials<'a>(
+    reader: &dyn zonemeta_storage::RowReader,
+    credentials: impl Iterator<Item = &'a Credential>,
+    epoch: RecoveryEpoch,
+    builder: &mut zonemeta_storage::WriteBatchBuilder,
+) -> StorageResult<()> {
+    for (version, credential) in (epoch.get_era() * CONTROLLER_COUNTS_PER_ERA + 1..).zip(credentials) {
+        if crate::rows::read_credential(reader, &credential.name)?
+            .is_none_or(|stored| credential.is_later_than(&stored))
+        {
+            let (key, value) = crate::rows::encode_credential(&Credential { version, ..credential.clone() });
+            builder.put_row(&key, &value);
+        }
+    }
+    Ok(())
 }

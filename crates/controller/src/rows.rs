@@ -183,6 +183,12 @@ pub(crate) fn encode_credential(credential: &Credential) -> Row {
     )
 }
 
+pub(crate) fn read_credential(reader: &dyn RowReader, name: &str) -> StorageResult<Option<Credential>> {
+    let value = reader.get(&encode_row_key(CREDENTIAL_KIND, name.as_bytes()))?;
+    let stored = value.map(|value| codec::decode::<codec::Tagged<StoredCredential>>(&value)).transpose()?;
+    Ok(stored.map(|stored| stored.0.0))
+}
+
 pub(crate) fn load_state(reader: &dyn RowReader) -> StorageResult<StoredState> {
     Ok(StoredState {
         settings: load_rows(reader, SETTINGS_KIND)?.pop().unwrap_or_default(),

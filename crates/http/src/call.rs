@@ -53,8 +53,8 @@ pub async fn execute_call(
 ) -> Result<SuccessBody, Error> {
     let options = Options::with_timeout(timeout);
     match call {
-        Call::Single(operation) => {
-            if caller.authorize_operation(&operation)? == Execution::Limited {
+        Call::Single(mut operation) => {
+            if caller.authorize_operation(&mut operation)? == Execution::Limited {
                 let output = Box::pin(caller.execute_limited_operation(client, *operation, options)).await?;
                 return Ok(SuccessBody::from_output(output, String::new()));
             }
@@ -62,8 +62,8 @@ pub async fn execute_call(
             let output = client.start_operation(*{ operation }, options);
             Ok(SuccessBody::from_output(output.await?, key))
         }
-        Call::Batch(requests) => {
-            for operation in requests.iter().flatten() {
+        Call::Batch(mut requests) => {
+            for operation in requests.iter_mut().flatten() {
                 if caller.authorize_operation(operation)? != Execution::Direct {
                     let message = format!("{caller} cannot send {} in a batch", operation.get_name());
                     return Err(Error::new(ErrorCode::PermissionDenied, message));
@@ -89,7 +89,7 @@ pub async fn execute_call(
 
 /// Returns the key of an operation that returns a record, and an empty string otherwise.
 fn get_read_key(operation: &Operation) -> String {
-    match operation {
+    match operation.get_unbound() {
         Operation::GetObject { key, .. }
         | Operation::GetVersion { key, .. }
         | Operation::GetRecordOrMarker { key, .. } => key.clone(),

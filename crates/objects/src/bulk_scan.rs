@@ -28,9 +28,13 @@ impl ObjectMachine {
             BulkScanKind::Objects(mut filter) => {
                 range.end = range.end.min(self.range.end.clone());
                 let stamp = self.commit_clock.get_next_stamp();
+                let is_deleted = if is_single_bucket { None } else { self.build_deleted_bucket_filter() };
                 let job = self.memory.build_reply_job(reply_id, move |reader| {
                     filter.volume_ids.sort_unstable();
-                    let page = read_object_page(reader, &range, &filter, max_rows as usize)?;
+                    let mut page = read_object_page(reader, &range, &filter, max_rows as usize)?;
+                    if let Some(is_deleted) = &is_deleted {
+                        page.rows.retain(|row| !is_deleted(row.get_bucket_id()));
+                    }
                     Ok(Reply::BulkPage(Box::new(BulkPage { stamp, ..page })))
                 });
                 start_snapshot_read(context, reply_id, job);

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::MAX_IMPORTED_COUNTER;
 use zonemeta_protocol::{
-    BucketId, CatalogSummary, ControlRequest, DescriptorReport, Position, Reconciliation, Reply,
-    STRIPE_PREFIX_BYTES, codec, compute_version_offset,
+    BucketId, BucketIdSet, BucketState, CatalogSummary, ControlRequest, DescriptorReport, Position,
+    Reconciliation, Reply, STRIPE_PREFIX_BYTES, codec, compute_version_offset,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 
@@ -82,6 +82,20 @@ impl ObjectMachine {
     pub(crate) fn needs_reconciliation(&self, context: &MachineContext<'_>) -> bool {
         let reconciled = &self.buckets.reconciled.value;
         reconciled.shard_era < self.descriptor.get_era() || reconciled.catalog.era < context.controller_era
+    }
+
+    /// Returns a test for the deleted buckets whose objects the shard may still have, because a recovery has lost their
+    /// removal. Returns `None` unless the shard has been reconciled.
+    pub(crate) fn build_deleted_bucket_filter(&self) -> Option<impl Fn(BucketId) -> bool + Send + use<>> {
+        let catalog = &self.buckets.reconciled.value.catalog;
+        if catalog.last_bucket_id == BucketId(0) {
+            return None;
+        }
+        let reconciled = ReconciledState { catalog: catalog.clone(), ..ReconciledState::default() };
+        let descriptors = self.buckets.iter_descriptors(BucketId(0));
+        let deleted = descriptors.filter(|(_, descriptor)| descriptor.status.state == BucketState::Deleted);
+        let deleted_ids = BucketIdSet::from_iter(deleted.map(|(bucket_id, _)| bucket_id));
+        Some(move |bucket_id| reconciled.is_dead(bucket_id) || deleted_ids.contains_id(bucket_id))
     }
 
     pub(crate) fn reconcile_buckets(

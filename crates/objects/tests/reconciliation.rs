@@ -248,3 +248,26 @@ fn assign_revisions_above_import_that_replaced_relocated_record_after_recovery()
         assert!(revision > if_revision, "revision is {revision} and if_revision is {if_revision}");
     }
 }
+
+#[test]
+fn scan_no_reappeared_record_of_a_deleted_bucket() {
+    let deletions = vec![(LAYOUT, 1, BucketState::Deleted)];
+    for (request, expected_count) in [
+        (build_reconciliation_with_bucket(1, 0), 1),
+        (build_reconciliation(1, 0), 0),
+        (Reconciliation { deletions, ..build_reconciliation_with_bucket(1, 0) }, 0),
+    ] {
+        let mut shard = Shard::new();
+        shard.put_object("key", &[]);
+        recover_shard(&mut shard);
+        reconcile_shard(&mut shard, request);
+        let range = PositionRange { start: Position::from_slot(0), end: Position::from_slot(SLOT_COUNT) };
+        let kind = BulkScanKind::Objects(ObjectFilter::default());
+        let scan = BulkScan { range, is_single_bucket: false, max_rows: 10, kind };
+        let answer = shard.execute_request(ShardRequest::BulkScan(Box::new(scan)));
+        assert!(
+            matches!(&answer, Ok(Reply::BulkPage(page)) if page.rows.len() == expected_count),
+            "{answer:?}"
+        );
+    }
+}

@@ -32,13 +32,15 @@ pub struct BucketSettings {
 
 /// Limits on a bucket's usage. `None` is no limit. Requires the tagged encoding.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct Quota {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_objects: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_bytes: Option<u64>,
 }
+
+crate::codec::require_json_object!(Quota, Serialize);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]

@@ -139,6 +139,11 @@ impl CatalogEntry {
         BucketSettings { versioning, ..self.updates.published.clone() }
     }
 
+    /// Returns the IDs of the deleted buckets and of the current one, in ascending order.
+    pub fn iter_bucket_ids(&self) -> impl Iterator<Item = BucketId> {
+        self.deleted.iter().chain(&self.current).map(|bucket| bucket.layout.bucket_id)
+    }
+
     /// Returns the memory of `deleted`, `fences` and the lifecycle rules.
     pub fn estimate_history_bytes(&self) -> usize {
         let settings = self.updates.pending.iter().chain([&self.updates.published]);

@@ -3,6 +3,7 @@
 //! The hot path and released rows use postcard, which is positional: a released layout can only gain enum variants at
 //! its end. Other messages and new stored values are [`Tagged`], and can gain fields.
 
+mod json;
 mod stored;
 mod tagged;
 mod truncation;
@@ -11,6 +12,7 @@ use std::convert::Infallible;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::json::{MapOnly, deserialize_nullable, require_json_object};
 pub use self::stored::{Stored, detect_tagged_rows, encode_hashed, encode_stored, encode_stored_into};
 pub use self::tagged::*;
 pub(crate) use self::truncation::{deserialize_metadata, deserialize_truncated};

@@ -1,11 +1,14 @@
 //! Named credentials. A certificate states only the name. The controller stores what the name may do, and every node and
 //! proxy that serves such a caller keeps a copy.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::codec::deserialize_truncated;
 use crate::limits::{validate_bucket_name, validate_range};
-use crate::{Access, ControlRequest, Error, Operation, Partition, PartitionBucket};
+use crate::{Access, BucketId, CatalogEntry, ControlRequest, Error, Operation, Partition, PartitionBucket};
 
 /// With its prefix, the name is one DNS label.
 pub const MAX_CREDENTIAL_NAME_BYTES: usize = 48;
@@ -29,11 +32,37 @@ pub struct Grant {
     pub role: CredentialRole,
     /// Whether the role applies without a limit, to the whole cluster. `buckets` is then empty.
     pub has_all_buckets: bool,
-    /// A name includes its earlier and later buckets.
     #[serde(deserialize_with = "deserialize_truncated::<MAX_CREDENTIAL_BUCKET_COUNT, _, _>")]
     pub buckets: Vec<String>,
     /// A process serves the credential for this long after the start of its last successful read from the controller.
     pub revocation_timeout_s: u64,
+    /// For each of `buckets`. Only the controller sets it. One of 0.4.0 sets none, and a name then includes all its buckets.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub bindings: BTreeMap<String, Arc<BucketBinding>>,
+}
+
+/// Which buckets of one name a grant covers. A deleted bucket's name can pass to another tenant.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct BucketBinding {
+    /// Ascending.
+    pub bucket_ids: Vec<BucketId>,
+    /// Set while the name has had no bucket since the grant. The first one with at least this ID is covered too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_next_id: Option<BucketId>,
+}
+
+impl BucketBinding {
+    /// Returns the bucket of `entry` that `min_next_id` selects.
+    pub fn find_next_id(&self, entry: &CatalogEntry) -> Option<BucketId> {
+        let min_id = self.min_next_id?;
+        entry.iter_bucket_ids().find(|&bucket_id| bucket_id >= min_id)
+    }
+
+    /// `entry` is that of the binding's name, and has `bucket_id`.
+    pub fn contains_id(&self, entry: &CatalogEntry, bucket_id: BucketId) -> bool {
+        self.bucket_ids.contains(&bucket_id) || self.find_next_id(entry) == Some(bucket_id)
+    }
 }
 
 impl Grant {
@@ -65,6 +94,13 @@ pub struct Credential {
     pub grant: Option<Grant>,
 }
 
+impl Credential {
+    /// Whether this state of a credential follows `other`. A revocation is final, whatever a recovery has lost.
+    pub fn is_later_than(&self, other: &Credential) -> bool {
+        (self.grant.is_none(), self.version) > (other.grant.is_none(), other.version)
+    }
+}
+
 pub fn validate_credential_name(name: &str) -> Result<(), Error> {
     validate_range("credential name length in bytes", name.len(), 1, MAX_CREDENTIAL_NAME_BYTES)?;
     if name.trim_matches('-') != name
@@ -83,7 +119,14 @@ pub enum CredentialRequest {
     Get { name: String },
     /// Returns `Credential`, as it is afterwards. Has no effect on a revoked credential, or unless `last_version` is
     /// current (0 for a new name), so a delayed duplicate undoes no later change.
-    Put { name: String, last_version: u64, grant: Grant },
+    /// A name that the credential has already keeps its [`BucketBinding`], unless `rebinds_names` adds its present bucket.
+    Put {
+        name: String,
+        last_version: u64,
+        grant: Grant,
+        #[serde(default)]
+        rebinds_names: bool,
+    },
     /// Returns `Credential`. Has no effect on an unknown name.
     Revoke { name: String },
     /// Returns `Changes`.
@@ -119,6 +162,9 @@ pub struct CredentialChanges {
     /// By version.
     pub credentials: Vec<Credential>,
     pub is_last_page: bool,
+    /// False from a controller of 0.4.0. Its grants get their bindings without a new version, so a copy must start again too.
+    #[serde(default)]
+    pub has_bindings: bool,
 }
 
 /// What an operation can reach, for a credential that is limited to buckets.

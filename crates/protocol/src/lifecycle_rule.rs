@@ -14,13 +14,13 @@ const RULE_OVERHEAD_BYTES: usize = 136;
 
 /// Of several rules that cover a key, the shortest age applies. Requires the tagged encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct LifecycleRule {
     /// A label for people. It has no effect.
-    #[serde(skip_serializing_if = "String::is_empty")]
+    #[serde(skip_serializing_if = "String::is_empty", deserialize_with = "codec::deserialize_nullable")]
     pub id: String,
     /// The rule covers the keys that start with this.
-    #[serde(skip_serializing_if = "String::is_empty")]
+    #[serde(skip_serializing_if = "String::is_empty", deserialize_with = "codec::deserialize_nullable")]
     pub prefix: String,
     /// Deletes a current record at this age. In a versioned bucket, that adds a delete marker.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -32,9 +32,11 @@ pub struct LifecycleRule {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub abort_uploads_after_s: Option<u64>,
     /// A paused rule expires nothing.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "codec::deserialize_nullable")]
     pub is_paused: bool,
 }
+
+codec::require_json_object!(LifecycleRule, Serialize);
 
 impl LifecycleRule {
     pub fn validate_rules(rules: &[LifecycleRule]) -> Result<(), Error> {

@@ -96,13 +96,15 @@ impl<'de> Deserialize<'de> for Timestamp {
 
 /// Where some of an object's bytes are stored. zonemeta does not interpret it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Location {
     pub volume_id: u64,
     pub blob_id: HexBytes,
     pub offset: Option<u64>,
     pub length: Option<u64>,
 }
+
+crate::codec::require_json_object!(Location);
 
 impl Serialize for Location {
     /// JSON omits absent fields. The binary encoding is positional and cannot.

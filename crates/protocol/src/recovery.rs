@@ -89,7 +89,7 @@ pub struct RecoveryOrder {
     pub missed_splits: Vec<MissedSplit>,
     /// For the controller: committed entries that the replica may lack.
     pub catalog_entries: Vec<CatalogEntry>,
-    /// The number of further entries, from [`crate::RequestBody::StageCatalogEntries`]. The order is refused unless the
+    /// The number of further entries and of credentials, from [`crate::RequestBody::StageCatalogEntries`]. The order is refused unless the
     /// node has them all.
     #[serde(default, with = "codec::tagged_only")]
     pub staged_entry_count: usize,

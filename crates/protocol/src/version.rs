@@ -64,6 +64,8 @@ pub enum Feature {
     IncarnationReports,
     /// Nodes refuse a proxy whose wire version is below the cluster version, because it drops the fields that it does not know.
     CurrentProxies,
+    /// `credentials` in the inventory. Release 0.4.0 refuses the field.
+    RecordedCredentials,
 }
 
 impl Feature {

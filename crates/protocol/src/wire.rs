@@ -105,6 +105,8 @@ pub enum RequestBody {
     StageCatalogEntries {
         epoch: crate::RecoveryEpoch,
         entries: Vec<CatalogEntry>,
+        /// From the inventory.
+        credentials: Vec<crate::Credential>,
     },
 }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{ClusterId, DiskId, ERA_SHIFT, NodeId, NodeInfo, RecoveryEpoch};
+use zonemeta_protocol::{ClusterId, Credential, DiskId, ERA_SHIFT, NodeId, NodeInfo, RecoveryEpoch};
 use zonemeta_server::quoted_id;
 use zonemeta_storage::{FileSystem, OsFileSystem};
 
@@ -31,6 +31,9 @@ pub struct Inventory {
     pub released_hold_ids: BTreeSet<u64>,
     /// Every node ever added, sorted by ID.
     pub nodes: Vec<InventoryNode>,
+    /// The latest known state of each named credential, sorted by name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub credentials: Vec<Credential>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +68,7 @@ impl Inventory {
             epoch: RecoveryEpoch(0),
             released_hold_ids: BTreeSet::new(),
             nodes: Vec::new(),
+            credentials: Vec::new(),
         }
     }
 
@@ -80,6 +84,8 @@ impl Inventory {
         let parse_text = || {
             let mut inventory: Inventory = zonemeta_server::parse_toml(&text)?;
             inventory.nodes.sort_by_key(|node| node.id);
+            let credentials = std::mem::take(&mut inventory.credentials);
+            inventory.merge_credentials(credentials);
             inventory.validate().map(|()| inventory)
         };
         parse_text().with_context(|| format!("invalid inventory in {path:?}"))
@@ -138,6 +144,19 @@ impl Inventory {
         Ok(())
     }
 
+    /// Keeps the later state of each name.
+    pub fn merge_credentials(&mut self, credentials: impl IntoIterator<Item = Credential>) {
+        for credential in credentials {
+            match self.credentials.binary_search_by(|listed| listed.name.cmp(&credential.name)) {
+                Ok(index) if credential.is_later_than(&self.credentials[index]) => {
+                    self.credentials[index] = credential
+                }
+                Ok(_) => {}
+                Err(index) => self.credentials.insert(index, credential),
+            }
+        }
+    }
+
     pub fn retire_nodes(&mut self, node_ids: &[NodeId]) -> anyhow::Result<()> {
         for &id in node_ids {
             let node = self.nodes.iter_mut().find(|node| node.id == id);
@@ -177,6 +196,11 @@ impl Inventory {
                 "node {} has is_destroyed; expected is_retired too",
                 node.id
             );
+        }
+        for Credential { name, grant, .. } in &self.credentials {
+            let result = zonemeta_protocol::validate_credential_name(name)
+                .and_then(|()| grant.iter().try_for_each(|grant| grant.validate()));
+            result.map_err(|error| anyhow::anyhow!("credential {name:?}: {}", error.message))?;
         }
         for pair in self.nodes.windows(2) {
             ensure!(pair[0].id < pair[1].id, "nodes.id {} occurs twice; expected unique IDs", pair[1].id);

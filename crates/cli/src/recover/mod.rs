@@ -231,7 +231,7 @@ async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Re
                 next.declare_destroyed_nodes(&destroyed_ids)
             })?;
             let result = planner.store_fence(&fence, decisions, &shard_ids).await.map_err(anyhow::Error::msg);
-            decisions = result.context("shards may stay stopped until this command is repeated")?;
+            decisions = result.context("the inventory has the new epoch and any destroyed node, and shards may stay stopped until this command is repeated")?;
         }
     }
     for (_, decision) in decisions.iter_mut().filter(|_| arguments.include_unconfirmed) {
@@ -240,6 +240,11 @@ async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Re
             && plan.order.shard_id != ShardId::CONTROLLER
         {
             plan.order.last_index = plan.order.last_entry.1;
+        }
+    }
+    for (_, decision) in &mut decisions {
+        if let Ok(RecoveryDecision::Recover(plan)) = decision {
+            plan.restore_credentials(&inventory_file.credentials);
         }
     }
     let recovered_shards = if shard_ids.is_empty() { planner.list_recovered_shards() } else { Vec::new() };

@@ -19,6 +19,7 @@ const CONTROLLER_LOSS: &str = "\
 May be lost in the controller: node registrations, operator settings and garbage holds after the stated log index,
 and the bucket creations, updates and deletions that no node had copied. Repeat them before writes resume, above all
 one that turned versioning on, and see `zonemeta admin holds list`. The objects of a lost bucket become unreachable.
+Named credentials are as the inventory or the survivor has them. Repeat any change that was made without the inventory.
 The recovery pauses every lifecycle rule, because its removal may be lost.";
 
 #[derive(Clone, Serialize)]

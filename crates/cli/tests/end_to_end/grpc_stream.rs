@@ -42,6 +42,12 @@ impl CallStream {
         (response.call_id, response.result.unwrap())
     }
 
+    /// Returns `None` if the server ends the stream instead of answering.
+    pub async fn try_call(&mut self, request: Request) -> Option<Response> {
+        self.requests.send(CallRequest { call_id: 0, request: Some(request) }).ok()?;
+        tokio::time::timeout(TIMEOUT, self.responses.message()).await.unwrap().ok()??.result
+    }
+
     pub async fn execute_call(&mut self, request: Request) -> Response {
         self.send_call(u64::MAX, request);
         let (call_id, response) = self.receive_response().await;

@@ -7,14 +7,16 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use zonemeta_client::{Client, ClientConfig, ClientTls, Options, TlsFiles};
 use zonemeta_protocol::token::{decode_checked, encode_checked};
 use zonemeta_protocol::{
-    ControlRequest, CredentialRequest, Error, ErrorCode, NodeId, Operation, Output, Partition, Position,
-    ReadChanges, RequestBody, ShardId, ShardRequest,
+    ControlRequest, CredentialRequest, Error, ErrorCode, Hello, NodeId, Operation, Output, Partition,
+    Position, ReadChanges, RequestBody, Response, ShardId, ShardRequest,
 };
-use zonemeta_transport::{DialOptions, dial_stream};
+use zonemeta_server::NodeConfig;
+use zonemeta_transport::{DialOptions, dial, dial_stream};
 
 use crate::grpc_stream::{CallStream, build_get, expect_error};
 use crate::http::{HttpClient, get_array, get_string};
@@ -356,10 +358,11 @@ async fn refuse_a_revoked_credential_on_open_connections_and_after_restarts() {
             }
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
-        assert!(
-            expect_error(stream.execute_call(build_get("own", "key")).await, "permission_denied")
-                .contains("revoked")
-        );
+        while let Some(response) = stream.try_call(build_get("own", "key")).await {
+            assert!(expect_error(response, "permission_denied").contains("revoked"));
+            assert!(Instant::now() < deadline + TIMEOUT, "the stream of a revoked credential stays open");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
     }
     cluster.run_cli("read-write", 0, "put own later --size 1 --checksum 00").expect_success();
     for (_, _, waiting_read) in connections {
@@ -381,4 +384,171 @@ async fn refuse_a_revoked_credential_on_open_connections_and_after_restarts() {
         cluster.connect_http("credential-kept", server_index).await.get_object("own", "key").expect_success();
         cluster.run_cli("credential-web", server_index, "get own key").expect_failure(7, "is revoked");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn close_idle_connections_of_a_revoked_credential() {
+    let cluster = TlsCluster::start().await;
+    let options = DialOptions {
+        tls: cluster.load_tls("credential-web"),
+        handshake_timeout: TIMEOUT,
+        ..Default::default()
+    };
+    let open_connections = async || {
+        let mut waits = Vec::new();
+        for server_index in [0, 1] {
+            let (native_address, http_address) = cluster.get_addresses(server_index);
+            let mut native = dial(&native_address, &Hello::new(None, None), &options).await.unwrap();
+            waits.push(tokio::spawn(async move { _ = native.reader.read_message::<Response>().await }));
+            let mut http = dial_stream(&http_address, &options).await.unwrap();
+            // The client never answers the ping of a graceful shutdown, and HTTP/2 has no timeout for headers.
+            http.write_half.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+            http.write_half.flush().await.unwrap();
+            waits.push(tokio::spawn(async move {
+                _ = http.read_half.read_to_end(&mut Vec::new()).await;
+                drop(http);
+            }));
+        }
+        waits
+    };
+    cluster.run_cli("credential-web", 1, "get own key").expect_success();
+    let earlier = open_connections().await;
+    cluster.run_admin("credential revoke web").expect_success();
+    for wait in earlier.into_iter().chain(open_connections().await) {
+        tokio::time::timeout(TIMEOUT, wait).await.expect("the connection stays open").unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn separate_the_tenants_of_a_reused_bucket_name() {
+    let cluster = TlsCluster::start().await;
+    let administrator = cluster.connect_http("administrator", 0).await;
+    let first = cluster.connect_http("credential-web", 0).await;
+    let (first_partition, first_garbage_ids) =
+        (list_partition(&first, json!("own")), list_garbage_ids(&first, "own"));
+    let first_request_id =
+        first.delete_object("own", "key", json!({})).expect_success()["request_id"].clone();
+    administrator.call_operation("delete_bucket", json!({ "bucket": "own" })).expect_success();
+    administrator
+        .call_operation("create_bucket", json!({ "bucket": "own", "change_retention_s": 3600 }))
+        .expect_success();
+    cluster
+        .run_admin("credential issue second --output-dir . --role read-write --bucket own")
+        .expect_success();
+
+    for server_index in [0, 1] {
+        let [first, second] = [
+            cluster.connect_http("credential-web", server_index).await,
+            cluster.connect_http("credential-second", server_index).await,
+        ];
+        let locations = json!([{ "volume_id": 2, "blob_id": format!("1{server_index}") }]);
+        second.put_object("own", "new", json!({ "locations": locations })).expect_success();
+        second.put_object("own", "new", json!({})).expect_success();
+        let second_partition = list_partition(&second, json!("own"));
+        second
+            .call_operation(
+                "acknowledge_garbage",
+                json!({ "bucket": "own", "garbage_ids": first_garbage_ids }),
+            )
+            .expect_success();
+        for (tenant, foreign_partition, expected_keys) in [
+            (&first, &second_partition, vec!["key"; 2]),
+            (&second, &first_partition, vec!["new"; server_index + 1]),
+        ] {
+            for name in ["read_changes", "scan_objects"] {
+                tenant
+                    .call_operation(name, json!({ "partition": foreign_partition }))
+                    .expect_error(404, "no_such_bucket");
+            }
+            for mut fields in [
+                json!({ "bucket": "own" }),
+                json!({ "partition": first_partition }),
+                json!({ "partition": second_partition }),
+            ] {
+                fields["min_age_ms"] = json!(0);
+                let mut keys = Vec::new();
+                while fields.get("continuation_token").is_none_or(|token| !token.is_null()) {
+                    let page = tenant.call_operation("list_garbage", fields.clone()).expect_success();
+                    keys.extend(get_array(&page["entries"]).iter().map(|entry| get_string(&entry["key"])));
+                    fields["continuation_token"] = page["next_continuation_token"].clone();
+                }
+                assert_eq!(keys, expected_keys, "{fields}");
+            }
+        }
+        for name in ["get_object", "delete_object", "locate_key"] {
+            first
+                .call_operation(name, json!({ "bucket": "own", "key": "new" }))
+                .expect_error(403, "permission_denied");
+        }
+        for name in ["get_bucket", "get_usage", "list_objects"] {
+            first.call_operation(name, json!({ "bucket": "own" })).expect_error(403, "permission_denied");
+        }
+        let batch = first
+            .call_operation("batch_get_objects", json!({ "requests": [{ "bucket": "own", "key": "new" }] }));
+        assert_eq!(batch.expect_success()["results"][0]["error"]["code"], "permission_denied");
+        let native = cluster.connect_native("credential-web", server_index);
+        expect_code(native.get_object("own", "new").await, ErrorCode::PermissionDenied);
+        assert_eq!(native.list_buckets().await.unwrap(), []);
+        second
+            .call_operation("get_outcome", json!({ "request_id": first_request_id }))
+            .expect_error(403, "permission_denied");
+        assert_eq!(first.get_outcome(&first_request_id)["outcome"], "committed");
+        first
+            .call_operation("read_changes", json!({ "partition": list_partition(&first, json!("own")) }))
+            .expect_success();
+    }
+    cluster.run_admin("credential update web --bucket own").expect_success();
+    wait_until(|| first.get_object("own", "new").check_success());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn undo_no_revocation_at_a_recovery() {
+    let mut cluster = TlsCluster::start().await;
+    // The survivor must have every shard.
+    wait_until(|| {
+        let placement = cluster.run_admin("plan --json").expect_json();
+        let is_replicated = placement["under_replicated_count"] == 0 && placement["unreported_count"] == 0;
+        if is_replicated { Ok(()) } else { Err(placement.to_string()) }
+    });
+    cluster.nodes.pop();
+    cluster.run_admin("credential revoke web").expect_success();
+    cluster.run_admin("credential issue later --output-dir . --bucket own").expect_success();
+    cluster.nodes.clear();
+    for name in ["node-1", "node-2"] {
+        let config = NodeConfig::load(&cluster.get_path(name).join("node.toml")).unwrap();
+        fs::remove_dir_all(config.data_directory).unwrap();
+    }
+    cluster.start_nodes();
+    wait_until(|| {
+        let output = cluster.run_admin("recover --dry-run");
+        if output.stdout.contains("in the controller") { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    wait_until(|| {
+        let output = cluster.run_admin("recover --accept-data-loss");
+        if output.stdout.contains("every shard has a leader") { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    cluster.run_cli("credential-web", 0, "get own key").expect_failure(7, "is revoked");
+    cluster
+        .run_admin("credential issue later --output-dir . --bucket other")
+        .expect_failure(4, "exists with other settings");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn change_nothing_in_a_denied_command() {
+    let cluster = TlsCluster::start().await;
+    let hold = cluster.run_admin("holds create nightly --duration 1h --json").expect_json();
+    let read_inventory = || fs::read_to_string(cluster.get_path("inventory.toml")).unwrap();
+    let expected = read_inventory();
+    for line in [
+        &format!("admin holds release {} --accept-data-loss", hold["hold_id"]),
+        "admin advance-epoch --version-floor 4503599627370496",
+        "admin recover --accept-data-loss",
+        "admin credential revoke web",
+        "bucket update own --change-retention-s 3600",
+    ] {
+        for server_index in [0, 1] {
+            cluster.run_cli("read-write", server_index, line).expect_failure(7, "permission_denied");
+        }
+    }
+    assert_eq!(read_inventory(), expected);
 }

@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, future, stream};
 use zonemeta_protocol::{
-    BucketCommand, BucketId, BucketLayout, BucketRequest, CatalogEntry, ClusterMap, ControlRequest, Error,
-    ErrorCode, MissedSplit, NodeId, OldRowsOrder, Operation, Position, PositionRange, RecoveryEpoch,
-    RecoveryFences, RecoveryOrder, RecoveryState, ReplicaStatus, Reply, RequestBody, ShardDescriptor,
-    ShardId, paging,
+    BucketCommand, BucketId, BucketLayout, BucketRequest, CatalogEntry, ClusterMap, ControlRequest,
+    Credential, Error, ErrorCode, MissedSplit, NodeId, OldRowsOrder, Operation, Position, PositionRange,
+    RecoveryEpoch, RecoveryFences, RecoveryOrder, RecoveryState, ReplicaStatus, Reply, RequestBody,
+    ShardDescriptor, ShardId, paging,
 };
 
 pub use self::fencing::RecoveryInventory;
@@ -38,6 +38,8 @@ pub struct RecoveryPlan {
     pub order: RecoveryOrder,
     /// The entries of the catalog that do not fit in `order`.
     staged_pages: Vec<Vec<CatalogEntry>>,
+    /// See [`RecoveryPlan::restore_credentials`].
+    credentials: Vec<Credential>,
     /// Set if `survivor` has only old rows of this shard. `order` then has no replica and no entry.
     old_rows_descriptor: Option<ShardDescriptor>,
     /// See [`OldRowsOrder::is_empty`].
@@ -58,8 +60,23 @@ impl RecoveryPlan {
 
     /// Returns the requests for `survivor` that start the recovery. Send each once the previous one has succeeded.
     pub fn build_requests(&self) -> impl Iterator<Item = RequestBody> {
-        let stage_page = |entries| RequestBody::StageCatalogEntries { epoch: self.order.epoch, entries };
-        self.staged_pages.iter().cloned().map(stage_page).chain([self.build_order_request()])
+        let entry_pages = self.staged_pages.iter().map(|entries| (entries.clone(), Vec::new()));
+        let credential_pages =
+            paging::split_into_pages(self.credentials.iter().cloned()).map(|page| (Vec::new(), page));
+        let stage_page = |(entries, credentials)| RequestBody::StageCatalogEntries {
+            epoch: self.order.epoch,
+            entries,
+            credentials,
+        };
+        entry_pages.chain(credential_pages).map(stage_page).chain([self.build_order_request()])
+    }
+
+    /// Makes a recovered controller start with each of `credentials`, whose names are distinct, unless it has a later state.
+    pub fn restore_credentials(&mut self, credentials: &[Credential]) {
+        if self.order.shard_id == ShardId::CONTROLLER {
+            self.order.staged_entry_count += credentials.len();
+            self.credentials.extend_from_slice(credentials);
+        }
     }
 
     fn build_order_request(&self) -> RequestBody {
@@ -422,6 +439,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             order,
             ranges: Vec::from_iter((mapped.id != ShardId::CONTROLLER).then(|| mapped.range.clone())),
             staged_pages: Vec::new(),
+            credentials: Vec::new(),
             old_rows_descriptor: None,
             is_empty: false,
         }))

@@ -17,7 +17,7 @@ use super::catalog::summarize_bucket;
 use super::context::Context;
 use super::event::{Event, Step};
 use super::replies::expect_entry;
-use crate::errors::build_no_such_bucket;
+use crate::errors::{build_binding_denial, build_no_such_bucket};
 use crate::options::Options;
 use crate::routing::call::CallRequest;
 
@@ -87,6 +87,9 @@ impl BucketSummaryTask {
             _ => return Ok(None),
         };
         context.buckets.store_entry(&entry);
+        if context.is_current_bucket_denied(&entry) {
+            return Err(build_binding_denial(&self.name));
+        }
         let summary = summarize_bucket(Arc::unwrap_or_clone(entry));
         Ok(Some(Output::Bucket(summary.ok_or_else(|| build_no_such_bucket(&self.name))?)))
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use zonemeta_protocol::{ClusterMap, MonotonicTime};
+use zonemeta_protocol::{BucketBinding, BucketId, CatalogEntry, ClusterMap, MonotonicTime};
 
 use crate::buckets::Buckets;
 use crate::effects::Timer;
@@ -26,6 +26,7 @@ pub(crate) enum Wait {
 /// The state that all kinds of operations have. Calls enforce the deadline, so only a wait needs a timer.
 pub(crate) struct Progress {
     pub options: Options,
+    binding: Option<Arc<BucketBinding>>,
     pub attempts: AttemptCounts,
     /// The latest wait.
     pub wait: Wait,
@@ -38,9 +39,10 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    pub fn new(options: Options, now: MonotonicTime) -> Progress {
+    pub fn new(options: Options, binding: Option<Arc<BucketBinding>>, now: MonotonicTime) -> Progress {
         Progress {
             options,
+            binding,
             attempts: AttemptCounts::default(),
             wait: Wait::Map,
             deadline: now + options.timeout,
@@ -82,6 +84,17 @@ pub(crate) struct Context<'a> {
 impl Context<'_> {
     pub fn get_map(&self) -> Arc<ClusterMap> {
         Arc::clone(self.router.get_map().expect("tasks start after the map is known"))
+    }
+
+    /// Whether the caller may use this bucket of `entry`. See [`zonemeta_protocol::Operation::Bound`].
+    #[inline]
+    pub fn may_access_bucket(&self, entry: &CatalogEntry, bucket_id: BucketId) -> bool {
+        self.progress.binding.as_ref().is_none_or(|binding| binding.contains_id(entry, bucket_id))
+    }
+
+    /// Whether `entry` has a current bucket that the caller may not use.
+    pub fn is_current_bucket_denied(&self, entry: &CatalogEntry) -> bool {
+        entry.current.as_ref().is_some_and(|bucket| !self.may_access_bucket(entry, bucket.layout.bucket_id))
     }
 
     pub fn get_remaining_time(&self) -> Duration {

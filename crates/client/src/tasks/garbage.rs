@@ -69,10 +69,23 @@ pub(super) fn list_layouts(entry: &CatalogEntry, min_bucket_id: BucketId) -> Vec
     layouts.filter(|layout| layout.bucket_id >= min_bucket_id).collect()
 }
 
+/// Like [`list_layouts`], for the buckets whose garbage the caller may list.
+pub(super) fn list_accessible_layouts(
+    context: &Context,
+    entry: &CatalogEntry,
+    min_bucket_id: BucketId,
+) -> Vec<BucketLayout> {
+    let mut layouts = list_layouts(entry, min_bucket_id);
+    layouts.retain(|layout| context.may_access_bucket(entry, layout.bucket_id));
+    layouts
+}
+
 pub(crate) struct ListGarbageTask {
     request: ListGarbage,
     /// The bucket of this page, and then the later ones.
     layouts: Vec<BucketLayout>,
+    /// The first of the later ones that the caller may list.
+    next_bucket_id: Option<BucketId>,
     phase: Phase,
     scans: ScanSender,
 }
@@ -89,6 +102,7 @@ impl ListGarbageTask {
         ListGarbageTask {
             request,
             layouts: Vec::new(),
+            next_bucket_id: None,
             phase: Phase::ReadingCatalog,
             scans: ScanSender::default(),
         }
@@ -96,7 +110,7 @@ impl ListGarbageTask {
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
         match (event, &mut self.phase) {
-            (Event::Catalog { entry, .. }, _) => match self.plan_page(&entry)? {
+            (Event::Catalog { entry, .. }, _) => match self.plan_page(context, &entry)? {
                 Some(merge) => self.phase = Phase::Scanning(merge),
                 // The remaining buckets were purged since the previous page.
                 None if self.request.continuation_token.is_some() => {
@@ -126,11 +140,13 @@ impl ListGarbageTask {
     }
 
     /// Returns `None` if the name has no bucket at or after the cursor.
-    fn plan_page(&mut self, entry: &CatalogEntry) -> Result<Option<ListingMerge>, Error> {
+    fn plan_page(&mut self, context: &Context, entry: &CatalogEntry) -> Result<Option<ListingMerge>, Error> {
         let ListGarbage { min_age_ms, max_entries, continuation_token, .. } = &self.request;
         let cursor = Cursor::decode(continuation_token.as_deref())?;
-        self.layouts = list_layouts(entry, cursor.bucket_id);
-        let Some(&layout) = self.layouts.first() else { return Ok(None) };
+        let accessible = list_accessible_layouts(context, entry, cursor.bucket_id);
+        let Some(&layout) = accessible.first() else { return Ok(None) };
+        self.next_bucket_id = accessible.get(1).map(|layout| layout.bucket_id);
+        self.layouts = list_layouts(entry, layout.bucket_id);
         let start = if layout.bucket_id == cursor.bucket_id { cursor.start } else { Vec::new() };
         let listing = ListObjects {
             max_keys: Some(
@@ -150,9 +166,7 @@ impl ListGarbageTask {
         let (entries, _) = filter.take_entries(&self.request.bucket)?;
         let next_cursor = match filter.next_start.take().or(scan_end.take()) {
             Some(start) => Some(Cursor { bucket_id: self.layouts[0].bucket_id, start }),
-            None => {
-                self.layouts.get(1).map(|layout| Cursor { bucket_id: layout.bucket_id, start: Vec::new() })
-            }
+            None => self.next_bucket_id.map(|bucket_id| Cursor { bucket_id, start: Vec::new() }),
         };
         Some(GarbagePage { entries, next_continuation_token: next_cursor.as_ref().map(Cursor::encode) })
     }

@@ -14,7 +14,10 @@ use super::replies::expect_entry;
 use super::resolver::{BucketResolver, History};
 use super::write_result::convert_outcome;
 use crate::effects::CoreContext;
-use crate::errors::{build_no_such_bucket, build_no_such_key, build_outcome_unknown, build_protocol_error};
+use crate::errors::{
+    build_binding_denial, build_no_such_bucket, build_no_such_key, build_outcome_unknown,
+    build_protocol_error,
+};
 use crate::keys::Source;
 use crate::prefetch::prefetch_value;
 use crate::routing::call::{CallRequest, Failure};
@@ -127,6 +130,11 @@ impl ObjectTask {
             // `BucketDeleted` is permanent and implies that the shard has no outcome, so it proves that no
             // copy sent to that bucket ever commits, ambiguous or not.
             Event::CallFinished { result, .. } if !matches!(result.reply, Err(Failure::BucketDeleted)) => {
+                if !self.resolver.is_selected_bucket_accessible(context)
+                    && matches!(result.reply, Ok(Reply::Outcome(outcome)) if outcome != WriteOutcome::Expired)
+                {
+                    return Err(build_binding_denial(&self.resolver.name));
+                }
                 self.convert_reply(result.reply.map_err(Failure::into_error), result.is_ambiguous).map(Some)
             }
             event => self.call_next_bucket(context, event),

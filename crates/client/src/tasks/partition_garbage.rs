@@ -16,7 +16,7 @@ use zonemeta_protocol::{
 use super::bucket_names::BucketNames;
 use super::context::Context;
 use super::event::{Event, Step};
-use super::garbage::{encode_garbage_id, list_layouts};
+use super::garbage::{encode_garbage_id, list_accessible_layouts, list_layouts};
 use super::garbage_filter::GarbageFilter;
 use super::partitions::PartitionCursor;
 use crate::errors::{build_no_such_bucket, build_protocol_error};
@@ -103,7 +103,8 @@ impl PartitionGarbageTask {
             Event::Catalog { entry, source } => (Some(entry), Some(source)),
             _ => (context.buckets.find_entry(&bucket.name).cloned(), None),
         };
-        let layouts = entry.map_or(Vec::new(), |entry| list_layouts(&entry, self.cursor.bucket_id));
+        let layouts =
+            entry.map_or(Vec::new(), |entry| list_accessible_layouts(context, &entry, self.cursor.bucket_id));
         let is_recent = layouts.last().is_some_and(|layout| layout.bucket_id >= bucket.layout.bucket_id);
         if !is_recent && source != Some(Source::Controller) {
             context.read_catalog(&bucket.name, source.map_or(Source::Node, |_| Source::Controller));
@@ -222,8 +223,9 @@ impl PartitionGarbageTask {
             let Some(layouts) = self.find_layouts(context, &bucket.name, self.cursor.bucket_id) else {
                 return Ok(None);
             };
+            let entry = self.catalog_entry.clone().expect("find_layouts has read the entry");
             for layout in layouts {
-                if self.cursor.is_exhausted() {
+                if self.cursor.is_exhausted() && context.may_access_bucket(&entry, layout.bucket_id) {
                     self.enter_bucket(layout);
                 }
             }

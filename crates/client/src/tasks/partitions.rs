@@ -30,7 +30,9 @@ impl ListPartitionsTask {
         let bucket = match (&self.bucket, event) {
             (None, _) => None,
             (Some(name), Event::Catalog { entry, .. }) => {
-                let bucket = entry.current.as_ref().or(entry.deleted.last());
+                let mut buckets = entry.deleted.iter().chain(&entry.current);
+                let bucket =
+                    buckets.rfind(|bucket| context.may_access_bucket(&entry, bucket.layout.bucket_id));
                 let layout = bucket.ok_or_else(|| build_no_such_bucket(name))?.layout;
                 Some(PartitionBucket { name: name.clone(), layout })
             }

@@ -7,7 +7,7 @@ use zonemeta_protocol::{BucketId, BucketInfo, CatalogEntry, Error};
 
 use super::context::Context;
 use super::event::Event;
-use crate::errors::{build_no_such_bucket, build_retry_later};
+use crate::errors::{build_binding_denial, build_no_such_bucket, build_retry_later};
 use crate::keys::Source;
 
 /// How often the catalog is read while a deletion is committing.
@@ -66,8 +66,15 @@ impl BucketResolver {
             }
             Event::CallFinished { .. } | Event::DelayElapsed => {}
         }
-        if let Some(bucket) = self.select_bucket() {
+        if let Some(bucket) = self.select_bucket(context) {
             return Ok(Some(bucket));
+        }
+        if self.entry.as_ref().is_some_and(|entry| context.is_current_bucket_denied(entry)) {
+            if self.is_linearizable {
+                return Err(build_binding_denial(&self.name));
+            }
+            context.read_catalog(&self.name, Source::Controller);
+            return Ok(None);
         }
         match self
             .entry
@@ -103,6 +110,12 @@ impl BucketResolver {
         index.map_or(&[], |index| &deleted[index..])
     }
 
+    /// Whether the caller may see what the selected bucket answers.
+    #[inline]
+    pub fn is_selected_bucket_accessible(&self, context: &Context) -> bool {
+        context.may_access_bucket(self.get_entry(), self.last_bucket_id)
+    }
+
     /// Selects `bucket`. Requires that all buckets before it have answered `BucketDeleted`.
     pub fn skip_to_bucket(&mut self, bucket: &BucketInfo) {
         self.last_bucket_id = bucket.layout.bucket_id;
@@ -112,14 +125,16 @@ impl BucketResolver {
         self.creation_token.is_none_or(|token| token == bucket.creation_token)
     }
 
-    fn select_bucket(&mut self) -> Option<BucketInfo> {
+    /// A deleted bucket that the caller may not use is selected too, because a request ID must not commit twice.
+    fn select_bucket(&mut self, context: &Context) -> Option<BucketInfo> {
         let entry = self.entry.as_ref()?;
         let deleted = match self.history {
             History::None => &[][..],
             History::SinceFirstResolution if self.last_bucket_id == BucketId(0) => &[],
             History::SinceFirstResolution | History::All => &entry.deleted,
         };
-        let mut buckets = deleted.iter().chain(&entry.current);
+        let mut buckets =
+            deleted.iter().chain(entry.current.as_ref().filter(|_| !context.is_current_bucket_denied(entry)));
         let bucket = buckets
             .find(|bucket| bucket.layout.bucket_id > self.last_bucket_id && self.is_eligible(bucket))?;
         self.last_bucket_id = bucket.layout.bucket_id;

@@ -81,6 +81,9 @@ impl Task {
 
     fn new_direct(operation: Operation, core_context: &mut CoreContext) -> Task {
         match operation {
+            Operation::Bound { .. } => {
+                Task::from_error(Error::invalid_argument("the operation is bound twice"))
+            }
             Operation::Ping => Task::Ping(PingTask::default()),
             Operation::GetObject { bucket, key } => Task::Object(ObjectTask::new_get(bucket, key)),
             Operation::PutObject(PutObject { bucket, key, content, condition, request_id }) => {

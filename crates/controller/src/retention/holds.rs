@@ -89,8 +89,7 @@ impl Retention {
 
     /// Whether a backup can have changes of the deleted bucket `bucket_id`, which it names with the catalog's `entry`.
     pub fn is_needed_by_backup(&self, entry: &CatalogEntry, bucket_id: BucketId) -> bool {
-        let mut ids = entry.deleted.iter().chain(&entry.current).map(|bucket| bucket.layout.bucket_id);
-        let successor_id = ids.find(|&id| id > bucket_id);
+        let successor_id = entry.iter_bucket_ids().find(|&id| id > bucket_id);
         self.holds.values().any(|stored| {
             (stored.kind == HoldKind::Backup && stored.hold.state != HoldState::Released)
                 && entry.version > stored.catalog_version
@@ -280,6 +279,7 @@ impl ControlMachine {
         for hold_id in self.retention.find_hold_ids(|stored| stored.hold.state != HoldState::Released) {
             self.extend_hold(context, hold_id, None);
         }
+        self.widen_recovered_holds(hold_id + 1);
         self.raise_policy_version();
     }
 }

@@ -54,6 +54,23 @@ impl ControlMachine {
         self.retention.is_confirmed(self.topology.get_map(), version, &[])
     }
 
+    /// For a recovery of the controller, which can keep a bucket and lose its addition to a hold. The next tick narrows the
+    /// holds to the buckets that the catalog has. `version` is at most that of the next policy.
+    pub(super) fn widen_recovered_holds(&mut self, version: u64) {
+        let is_narrow = |stored: &StoredHold| {
+            stored.hold.state != HoldState::Released
+                && !stored.layouts.is_empty()
+                && stored.widening.is_none()
+        };
+        for hold_id in self.retention.find_hold_ids(is_narrow) {
+            self.update_hold(hold_id, |stored| {
+                let last_id = stored.layouts.iter().map(|layout| layout.bucket_id.0).fold(0, u32::max);
+                let min_id = BucketId(last_id.saturating_add(1));
+                stored.widening = Some(Widening { min_id, version, deadline_ms: 0 });
+            });
+        }
+    }
+
     pub(super) fn narrow_holds(&mut self) {
         for hold_id in self.retention.find_hold_ids(|stored| stored.widening.is_some()) {
             if let Some(layouts) = self.find_recreated_layouts(&self.retention.holds[&hold_id]) {
@@ -74,7 +91,7 @@ impl ControlMachine {
         let layouts = Vec::from_iter(
             buckets.map(|bucket| bucket.layout).filter(|layout| layout.bucket_id >= widening.min_id),
         );
-        let is_due = !layouts.is_empty() || widening.deadline_ms < self.retention.state.time_ms;
+        let is_due = !layouts.is_empty() || widening.deadline_ms <= self.retention.state.time_ms;
         (is_due && stored.layouts.len() + layouts.len() <= MAX_LAYOUT_COUNT).then_some(layouts)
     }
 }

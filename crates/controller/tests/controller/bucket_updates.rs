@@ -191,3 +191,21 @@ fn pause_published_and_pending_rules_at_a_recovery() {
         UpdateState { published, pending: Some(pending), is_versioning_added: false }
     );
 }
+
+#[test]
+fn commit_no_catalog_version_before_its_entry() {
+    let mut controller = Controller::new(3);
+    let rule = LifecycleRule { prefix: "p".repeat(80), expire_after_s: Some(60), ..Default::default() };
+    let options = BucketOptions { lifecycle_rules: vec![rule; 100].into(), ..Default::default() };
+    controller.create_bucket(NAME, 1);
+    for index in 0..100 {
+        let (name, options) = (format!("bucket-{index}"), options.clone());
+        controller.submit_request(CreateBucket { name, stripe_count: 1, creation_token: 1, options });
+    }
+    assert!(controller.commit_proposal());
+    let catalog_version = zonemeta_controller::read_catalog_version(&controller.machine_state);
+    controller.change_leader(3);
+    let last_entry = controller.fetch_page(ListChanges { after_version: 0 }).pop().unwrap();
+    assert!(last_entry.version < 100, "one proposal has every entry");
+    assert_eq!(catalog_version, last_entry.version);
+}

@@ -250,3 +250,26 @@ fn create_no_hold_again_for_a_copy_that_arrives_after_its_end() {
     };
     assert!(matches!(create_hold(&mut controller, next_id), HoldResponse::Hold(_)));
 }
+
+#[test]
+fn cover_a_recreated_bucket_that_a_recovery_takes_from_a_copy_of_the_catalog() {
+    let [mut lost, mut survivor] = [(); 2].map(|()| Controller::new(NODE_COUNT));
+    let [first_id, _] = [&mut lost, &mut survivor].map(|controller| {
+        let bucket_id = controller.create_bucket("photos", 1);
+        controller.start_hold(&["photos"]);
+        bucket_id
+    });
+    lost.run_deletion("photos", first_id, true);
+    assert_eq!(lost.execute_request(build_create("photos", 2)), Err(Rejection::RECONCILING));
+    lost.confirm_policy();
+    let entry = lost.fetch_entry(build_create("photos", 2));
+
+    let mut builder = zonemeta_storage::WriteBatchBuilder::default();
+    zonemeta_controller::write_later_entries(&survivor.machine_state, [&entry].into_iter(), &mut builder);
+    survivor.engine.write(&[builder.take_batch()]).unwrap();
+    crate::reconciliation::recover_controller(&mut survivor, RecoveryEpoch(3));
+    survivor.machine.set_descriptor_era(RecoveryEpoch(3).get_era());
+    survivor.list_hold_states();
+    let expected = HoldScope { ids: entry.iter_bucket_ids().collect(), min_id: None };
+    assert_eq!(survivor.take_policies().pop().unwrap().policy.holds[0].scope, expected);
+}

@@ -1,15 +1,15 @@
 //! A process's copy of the named credentials. It is empty at the start, and nothing is read until a caller has a name.
 
 use std::collections::HashMap;
-use std::sync::{Arc, RwLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use tokio::sync::{Notify, watch};
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
-    BucketId, ControlRequest, ControlResponse, Credential, CredentialChanges, CredentialRequest,
-    CredentialResponse, Error, ErrorCode, Grant, MonotonicTime, Output, Reply,
+    ControlRequest, ControlResponse, Credential, CredentialChanges, CredentialRequest, CredentialResponse,
+    Error, ErrorCode, Grant, MonotonicTime, Output, Reply,
 };
 use zonemeta_transport::read_monotonic_clock;
 
@@ -21,6 +21,7 @@ const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Default)]
 struct Snapshot {
     era: u64,
+    has_bindings: bool,
     version: u64,
     /// By name. `None` for a revoked credential.
     grants: Arc<HashMap<String, Option<Arc<Grant>>>>,
@@ -31,11 +32,11 @@ struct Snapshot {
 impl Snapshot {
     /// `requested_at` precedes the request for `changes`. Returns whether the copy is complete.
     fn apply_changes(&mut self, changes: CredentialChanges, requested_at: MonotonicTime) -> bool {
-        if changes.era != self.era && self.version > 0 {
+        if (changes.era, changes.has_bindings) != (self.era, self.has_bindings) && self.version > 0 {
             *self = Snapshot::default();
             return false;
         }
-        self.era = changes.era;
+        (self.era, self.has_bindings) = (changes.era, changes.has_bindings);
         for Credential { name, version, grant } in changes.credentials {
             Arc::make_mut(&mut self.grants).insert(name, grant.map(Arc::new));
             self.version = version;
@@ -69,8 +70,8 @@ pub struct CredentialDirectory {
     sync_request: Notify,
     /// The start of the latest read that has ended, with or without success.
     attempted_at: watch::Sender<MonotonicTime>,
-    /// An ID never changes its name.
-    bucket_names: RwLock<HashMap<BucketId, String>>,
+    /// Notified after each change of `snapshot` that has a revocation.
+    revocations: watch::Sender<()>,
 }
 
 impl CredentialDirectory {
@@ -112,8 +113,12 @@ impl CredentialDirectory {
             let ControlResponse::Credential(CredentialResponse::Changes(changes)) = response else {
                 return Err(build_reply_error());
             };
+            let has_revocation = changes.credentials.iter().any(|credential| credential.grant.is_none());
             let is_complete = snapshot.apply_changes(changes, requested_at);
             self.snapshot.store(Arc::new(snapshot));
+            if has_revocation {
+                self.revocations.send_replace(());
+            }
             if is_complete {
                 return Ok(());
             }
@@ -123,8 +128,7 @@ impl CredentialDirectory {
     /// Waits for a new read unless the copy can decide on `name`, so that a credential works as soon as it is issued.
     pub(super) async fn prepare_credential(&self, name: &str) {
         let now = read_monotonic_clock();
-        let is_revoked = matches!(self.snapshot.load().grants.get(name), Some(None));
-        if !is_revoked && self.find_grant(name).is_err() {
+        if !self.is_revoked(name) && self.find_grant(name).is_err() {
             let mut attempted_at = self.attempted_at.subscribe();
             self.sync_request.notify_one();
             _ = tokio::time::timeout(SYNC_TIMEOUT, attempted_at.wait_for(|&time| time >= now)).await;
@@ -135,36 +139,16 @@ impl CredentialDirectory {
         self.snapshot.load().find_grant(name, read_monotonic_clock()).cloned()
     }
 
-    /// Returns those of `bucket_ids` that belong to another name than `name`, or to a bucket that is purged.
-    pub(super) async fn find_foreign_ids(
-        &self,
-        client: &Client,
-        name: &str,
-        mut bucket_ids: Vec<BucketId>,
-        options: Options,
-    ) -> Result<Vec<BucketId>, Error> {
-        let remove_own_ids = |bucket_ids: &mut Vec<BucketId>| {
-            let names = self.bucket_names.read().unwrap();
-            bucket_ids.retain(|bucket_id| names.get(bucket_id).is_none_or(|known| known != name));
-        };
-        remove_own_ids(&mut bucket_ids);
-        if !bucket_ids.is_empty() {
-            let request = ControlRequest::GetBucket { name: name.to_owned() };
-            let ControlResponse::Entry(entry) = call_controller(client, request, options).await? else {
-                return Err(build_reply_error());
-            };
-            let buckets = entry.deleted.iter().chain(&entry.current);
-            self.bucket_names
-                .write()
-                .unwrap()
-                .extend(buckets.map(|bucket| (bucket.layout.bucket_id, name.to_owned())));
-            remove_own_ids(&mut bucket_ids);
-        }
-        Ok(bucket_ids)
+    pub(super) fn is_revoked(&self, name: &str) -> bool {
+        matches!(self.snapshot.load().grants.get(name), Some(None))
+    }
+
+    pub(super) async fn wait_for_revocation(&self, name: &str) {
+        _ = self.revocations.subscribe().wait_for(|()| self.is_revoked(name)).await;
     }
 }
 
-async fn call_controller(
+pub(super) async fn call_controller(
     client: &Client,
     request: ControlRequest,
     options: Options,
@@ -177,7 +161,7 @@ async fn call_controller(
     Err(build_reply_error())
 }
 
-fn build_reply_error() -> Error {
+pub(super) fn build_reply_error() -> Error {
     Error::new(ErrorCode::RetryLater, "the controller sent a reply of an unexpected type")
 }
 
@@ -194,11 +178,13 @@ mod tests {
             has_all_buckets: false,
             buckets,
             revocation_timeout_s: 10,
+            bindings: Default::default(),
         });
         CredentialChanges {
             era,
             credentials: vec![Credential { name: name.into(), version, grant }],
             is_last_page: true,
+            has_bindings: true,
         }
     }
 
@@ -219,6 +205,22 @@ mod tests {
         assert_eq!(find_error(&snapshot, "unknown", 0), Some(ErrorCode::PermissionDenied));
         assert_eq!(find_error(&snapshot, "unknown", 10_000), Some(ErrorCode::RetryLater));
         assert_eq!(find_error(&snapshot, "old", 10_000), Some(ErrorCode::PermissionDenied));
+    }
+
+    #[test]
+    fn discard_a_copy_without_bindings_once_the_controller_has_them() {
+        let (mut snapshot, changes) = (Snapshot::default(), build_changes(0, 7, "web", false));
+        assert!(
+            snapshot.apply_changes(
+                CredentialChanges { has_bindings: false, ..changes.clone() },
+                MonotonicTime(0)
+            )
+        );
+        assert!(
+            !snapshot
+                .apply_changes(CredentialChanges { credentials: Vec::new(), ..changes }, MonotonicTime(0))
+        );
+        assert_eq!(snapshot.version, 0);
     }
 
     #[test]

@@ -4,9 +4,13 @@ use std::time::Instant;
 
 use zonemeta_client::{Client, Options, find_garbage_bucket_id};
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
-use zonemeta_protocol::{BucketPage, Error, ErrorCode, Grant, Operation, Output, Partition, Scope};
+use zonemeta_protocol::{
+    BucketId, BucketPage, ControlRequest, ControlResponse, Error, ErrorCode, Grant, Operation, Output,
+    Partition, Scope,
+};
 
 use super::Caller;
+use super::directory::{build_reply_error, call_controller};
 
 impl Caller {
     /// Requires that [`Caller::authorize_operation`] has returned [`super::Execution::Limited`].
@@ -24,7 +28,7 @@ impl Caller {
             Scope::BucketList => return list_buckets(client, &grant, operation, options).await,
             Scope::Partition(bucket) => {
                 let bucket_ids = vec![bucket.layout.bucket_id];
-                if !directory.find_foreign_ids(client, &bucket.name, bucket_ids, options).await?.is_empty() {
+                if !find_foreign_ids(client, &grant, &bucket.name, bucket_ids, options).await?.is_empty() {
                     let message = format!("the bucket {:?} of the partition does not exist", bucket.name);
                     return Err(Error::new(ErrorCode::NoSuchBucket, message));
                 }
@@ -35,7 +39,7 @@ impl Caller {
                 };
                 let bucket_ids =
                     garbage_ids.iter().filter_map(|id| find_garbage_bucket_id(bucket, id)).collect();
-                let foreign_ids = directory.find_foreign_ids(client, bucket, bucket_ids, options).await?;
+                let foreign_ids = find_foreign_ids(client, &grant, bucket, bucket_ids, options).await?;
                 // No error, because the repetition of an acknowledgement can follow the purge of its bucket.
                 garbage_ids.retain(|id| {
                     find_garbage_bucket_id(bucket, id).is_none_or(|id| !foreign_ids.contains(&id))
@@ -47,7 +51,13 @@ impl Caller {
             _ => None,
         };
         let options = Options { timeout: options.timeout.saturating_sub(started_at.elapsed()), ..options };
-        let output = client.execute(operation, options).await?;
+        let output = tokio::select! {
+            biased;
+            output = client.execute(operation, options) => output?,
+            () = self.wait_for_revocation(), if waiting_partition.is_some() => {
+                return Err(directory.find_grant(name).err().unwrap_or_else(build_reply_error));
+            }
+        };
         // The grant may have ended during the wait for a change.
         match waiting_partition.map(|partition| partition.bucket) {
             Some(Some(bucket)) => self.authorize_bucket(&*directory.find_grant(name)?, &bucket.name)?,
@@ -58,6 +68,29 @@ impl Caller {
         }
         Ok(output)
     }
+}
+
+/// Returns those of `bucket_ids` that are not among the buckets of `name` that `grant` covers.
+async fn find_foreign_ids(
+    client: &Client,
+    grant: &Grant,
+    name: &str,
+    mut bucket_ids: Vec<BucketId>,
+    options: Options,
+) -> Result<Vec<BucketId>, Error> {
+    let binding = grant.bindings.get(name);
+    bucket_ids.retain(|bucket_id| binding.is_none_or(|binding| !binding.bucket_ids.contains(bucket_id)));
+    if !bucket_ids.is_empty() && binding.is_none_or(|binding| binding.min_next_id.is_some()) {
+        let request = ControlRequest::GetBucket { name: name.to_owned() };
+        let ControlResponse::Entry(entry) = call_controller(client, request, options).await? else {
+            return Err(build_reply_error());
+        };
+        let is_covered =
+            |&bucket_id: &BucketId| binding.is_none_or(|binding| binding.contains_id(&entry, bucket_id));
+        let own_ids = std::collections::BTreeSet::from_iter(entry.iter_bucket_ids().filter(is_covered));
+        bucket_ids.retain(|bucket_id| !own_ids.contains(bucket_id));
+    }
+    Ok(bucket_ids)
 }
 
 /// Gets each bucket of `grant`, so that the cost does not depend on those of other tenants.
@@ -71,13 +104,20 @@ async fn list_buckets(
     let start_after = page.as_ref().and_then(|page| page.continuation_token.as_ref());
     let names = grant.buckets.iter().filter(|&name| Some(name) > start_after);
     let names = std::collections::BTreeSet::from_iter(names);
-    let lookups = names.into_iter().map(|name| Operation::GetBucket { bucket: name.clone() }).collect();
+    let build_lookup = |name: &String| {
+        let lookup = Operation::GetBucket { bucket: name.clone() };
+        match grant.bindings.get(name).cloned() {
+            Some(binding) => Operation::Bound { binding, operation: Box::new(lookup) },
+            None => lookup,
+        }
+    };
+    let lookups = names.into_iter().map(build_lookup).collect();
     let mut buckets = Vec::new();
     for result in client.execute_batch(lookups, options).await? {
         match result {
             Ok(Output::Bucket(bucket)) => buckets.push(bucket),
             Ok(output) => unreachable!("get_bucket returned {output:?}"),
-            Err(error) if error.code == ErrorCode::NoSuchBucket => {}
+            Err(error) if matches!(error.code, ErrorCode::NoSuchBucket | ErrorCode::PermissionDenied) => {}
             Err(error) => return Err(error),
         }
     }

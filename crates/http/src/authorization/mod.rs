@@ -71,9 +71,22 @@ impl Caller {
         self.credential.as_ref().map(|(name, directory)| directory.find_grant(name)).transpose()
     }
 
-    /// Also writes the audit log.
+    /// Whether this process knows that the caller's credential is revoked, which is final.
+    pub fn is_revoked(&self) -> bool {
+        self.credential.as_ref().is_some_and(|(name, directory)| directory.is_revoked(name))
+    }
+
+    /// Returns once [`Caller::is_revoked`] is true.
+    pub async fn wait_for_revocation(&self) {
+        match &self.credential {
+            Some((name, directory)) => directory.wait_for_revocation(name).await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Also writes the audit log, and may replace `operation` by an [`Operation::Bound`].
     #[inline]
-    pub fn authorize_operation(&self, operation: &Operation) -> Result<Execution, Error> {
+    pub fn authorize_operation(&self, operation: &mut Operation) -> Result<Execution, Error> {
         let execution = match self.find_grant()? {
             None => self
                 .authorize_role("certificate", self.get_certificate_role(), operation)
@@ -94,7 +107,7 @@ impl Caller {
         role.authorize_operation(holder, operation)
     }
 
-    fn authorize_scope(&self, grant: &Grant, operation: &Operation) -> Result<Execution, Error> {
+    fn authorize_scope(&self, grant: &Grant, operation: &mut Operation) -> Result<Execution, Error> {
         self.authorize_role("credential", grant.role.into(), operation)?;
         if grant.has_all_buckets {
             // It can wait for a minute, during which the credential may be revoked.
@@ -112,7 +125,16 @@ impl Caller {
                 return Err(self.build_cluster_denial(&format!("this {}", operation.get_name())));
             }
         };
-        self.authorize_bucket(grant, bucket).map(|()| execution)
+        self.authorize_bucket(grant, bucket)?;
+        if execution == Execution::Direct
+            && let Some(binding) = grant.bindings.get(bucket).cloned()
+        {
+            *operation = Operation::Bound {
+                binding,
+                operation: Box::new(std::mem::replace(operation, Operation::Ping)),
+            };
+        }
+        Ok(execution)
     }
 
     fn authorize_bucket(&self, grant: &Grant, bucket: &str) -> Result<(), Error> {

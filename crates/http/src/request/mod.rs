@@ -151,6 +151,29 @@ mod tests {
     }
 
     #[test]
+    fn reject_an_array_in_place_of_a_nested_object() {
+        for (name, field, body) in [
+            ("update_bucket", "lifecycle_rules[0]", r#"{"lifecycle_rules": [["tmp/", "", 5]]}"#),
+            ("create_bucket", "quota", r#"{"quota": [5, 6]}"#),
+            ("put_object", "locations[0]", r#"{"locations": [[1, "00", null, null]]}"#),
+            ("complete_upload", "parts[0]", r#"{"parts": [[1, "00"]]}"#),
+        ] {
+            let message = get_error_message(name, body);
+            assert!(message.starts_with(&format!("{field} is invalid: invalid type: sequence")), "{message}");
+        }
+    }
+
+    #[test]
+    fn take_null_in_a_lifecycle_rule_as_absent() {
+        let parse_rule = |fields| {
+            let body =
+                format!(r#"{{"bucket": "photos", "lifecycle_rules": [{{{fields} "expire_after_s": 5}}]}}"#);
+            parse_request("update_bucket", body.as_bytes()).unwrap()
+        };
+        assert_eq!(parse_rule(r#""id": null, "prefix": null, "is_paused": null,"#), parse_rule(""));
+    }
+
+    #[test]
     fn bound_error_message_size() {
         let text = "x".repeat(1 << 20);
         for body in [format!(r#"{{"{text}": 1}}"#), format!(r#"{{"timeout_ms": "{text}"}}"#)] {

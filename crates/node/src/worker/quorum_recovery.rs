@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use zonemeta_protocol::{
-    CatalogEntry, OldRowsOrder, Position, RecoveryEpoch, RecoveryOrder, Rejection, Reply, ShardId,
+    CatalogEntry, Credential, OldRowsOrder, Position, RecoveryEpoch, RecoveryOrder, Rejection, Reply, ShardId,
 };
 use zonemeta_replication::{ChildReplica, Replica, ReplicaContext};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
@@ -14,16 +14,17 @@ use crate::{Effect, Job};
 
 pub(super) const RETRY_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 100 };
 
-/// The entries of the catalog that do not fit in the order of `epoch`, by name.
+/// The entries of the catalog that do not fit in the order of `epoch`, and the inventory's credentials, by name.
 #[derive(Default)]
 pub(super) struct StagedCatalog {
     epoch: RecoveryEpoch,
     entries: BTreeMap<String, CatalogEntry>,
+    credentials: BTreeMap<String, Credential>,
 }
 
 impl StagedCatalog {
     fn count_entries(&self, epoch: RecoveryEpoch) -> usize {
-        if epoch == self.epoch { self.entries.len() } else { 0 }
+        if epoch == self.epoch { self.entries.len() + self.credentials.len() } else { 0 }
     }
 }
 
@@ -75,6 +76,7 @@ impl Worker {
         &mut self,
         epoch: RecoveryEpoch,
         entries: Vec<CatalogEntry>,
+        credentials: Vec<Credential>,
     ) -> Result<Reply, Rejection> {
         let Some(shard) = self.shards.get(&ShardId::CONTROLLER) else {
             return Err(Rejection::InvalidArgument("this node has no replica of the controller".into()));
@@ -83,9 +85,12 @@ impl Worker {
         Replica::check_fence(&self.context, shard.replica.get_descriptor(), epoch)
             .map_err(Rejection::InvalidArgument)?;
         if self.staged_catalog.epoch != epoch {
-            self.staged_catalog = StagedCatalog { epoch, entries: BTreeMap::new() };
+            self.staged_catalog = StagedCatalog { epoch, ..StagedCatalog::default() };
         }
         self.staged_catalog.entries.extend(entries.into_iter().map(|entry| (entry.name.clone(), entry)));
+        self.staged_catalog
+            .credentials
+            .extend(credentials.into_iter().map(|credential| (credential.name.clone(), credential)));
         Ok(Reply::Done)
     }
 
@@ -115,8 +120,17 @@ impl Worker {
         let mut added_rows = build_added_rows(&self.context, replica, order)?;
         let state = replica.get_machine_state();
         let machine_state = if order.shard_id == ShardId::CONTROLLER {
-            let staged = std::mem::take(&mut self.staged_catalog).entries;
-            let entries = staged.values().take(order.staged_entry_count).chain(&order.catalog_entries);
+            let staged =
+                Some(std::mem::take(&mut self.staged_catalog)).filter(|staged| staged.epoch == order.epoch);
+            let StagedCatalog { entries, credentials, .. } = staged.unwrap_or_default();
+            let engine = &*self.context.engine;
+            zonemeta_controller::write_later_credentials(
+                engine,
+                credentials.values(),
+                order.epoch,
+                &mut added_rows,
+            )?;
+            let entries = entries.values().chain(&order.catalog_entries);
             zonemeta_controller::write_later_entries(state, entries, &mut added_rows);
             zonemeta_controller::recover_machine_state(state, order.epoch)?.into()
         } else {

@@ -112,7 +112,9 @@ impl Worker {
             RequestBody::AnnounceNodes(nodes) => {
                 self.run_routed_duty(|duties, worker| duties.discovery.insert_announced_nodes(worker, nodes))
             }
-            RequestBody::StageCatalogEntries { epoch, entries } => self.stage_catalog_entries(epoch, entries),
+            RequestBody::StageCatalogEntries { epoch, entries, credentials } => {
+                self.stage_catalog_entries(epoch, entries, credentials)
+            }
             RequestBody::RecoverOldRows(order) => self.recover_old_rows(&order)?,
             RequestBody::ExchangeRegistry(registry) => {
                 self.run_routed_duty(|duties, worker| duties.discovery.exchange_registry(worker, registry))

@@ -114,6 +114,9 @@ pub enum Operation {
     CheckQuota { layout: crate::BucketLayout },
     /// Returns `HotKeys`.
     GetHotKeys,
+    /// Used by frontends, and never sent: `operation` for a credential that reaches only some buckets of its name.
+    #[serde(skip)]
+    Bound { binding: std::sync::Arc<crate::BucketBinding>, operation: Box<Operation> },
 }
 
 // The columns are the name, the access, the routing through proxies, the target, the memory, and the validation of
@@ -190,9 +193,17 @@ define_operation_table! {
         validate_shard_call(request);
     CallNode { body, .. } => "call_node", body.get_access(), Command, Cluster,
         Memory::from_request(body.estimate_size_bytes(codec::encode(body).len())), validate_encoded_size(body);
+    Bound { operation, .. } => operation.get_name(), operation.get_access(), operation.get_proxy_routing(),
+        operation.get_target(), operation.estimate_memory(), operation.validate();
 }
 
 impl Operation {
+    /// Returns the operation within [`Operation::Bound`], or else this one.
+    #[inline]
+    pub fn get_unbound(&self) -> &Operation {
+        if let Operation::Bound { operation, .. } = self { operation } else { self }
+    }
+
     pub fn from_mutation(target: WriteTarget, mutation: Mutation) -> Operation {
         Operation::Write { target, mutation: Box::new(mutation) }
     }

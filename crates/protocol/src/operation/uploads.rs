@@ -19,11 +19,13 @@ pub struct Part {
 
 /// Selects the stored part with this number, provided that it has this checksum.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct PartReference {
     pub part_number: u32,
     pub checksum: HexBytes,
 }
+
+crate::codec::require_json_object!(PartReference, Serialize);
 
 /// Publishes the concatenation of `parts` as the key's record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -35,6 +35,8 @@ use crate::network::listener::AcceptedSocket;
 
 /// Also closes an idle HTTP/1 connection, and is the interval of pings on an idle HTTP/2 connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The requests of a revoked credential that were accepted in time have this much longer to end.
+const REVOKED_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a stopping process waits for its connections. A stream such as gRPC's `Health.Watch` never ends.
 /// A node must exit within the 3 s after its departure during which its peers keep their links suspended.
@@ -64,6 +66,13 @@ pub(crate) async fn close_http_connections() {
 
 async fn wait_for_closing() {
     _ = IS_CLOSING.subscribe().wait_for(|is_closing| *is_closing).await;
+}
+
+async fn wait_for_connection_closing(caller: &zonemeta_http::Caller) {
+    tokio::select! {
+        () = wait_for_closing() => {}
+        () = super::wait_for_revocation_timeout(caller) => {}
+    }
 }
 
 /// Returns the counter of the whole process, after adding it to `registry`.
@@ -138,16 +147,17 @@ impl Frontend {
             |socket| accept_stream(socket, self.get_tls()),
             |stream| stream.identity,
         );
-        let Some((stream, _permit)) = admission.await else { return };
+        let Some((stream, permit)) = admission.await else { return };
         let _reservation =
             self.settings.memory.get_account(MemoryClass::HttpConnections).reserve_bytes(CONNECTION_BYTES);
-        let caller = self.identify_caller(stream.identity, remote_address.ip()).await;
+        let identification = self.identify_caller(stream.identity, remote_address.ip(), permit);
+        let Some((caller, _permit)) = identification.await else { return };
         let _exit_guard = IS_CLOSING.subscribe();
         // A request that outlives `descriptor` has no caller, so its delay does not matter.
         let connection = Arc::new(Connection::new(
             client,
             remote_address.ip(),
-            caller,
+            caller.clone(),
             opened_at,
             move || read_queue_delay(descriptor),
             || load::admit_request(RequestWeight::Http),
@@ -184,14 +194,19 @@ impl Frontend {
         let serving = async {
             let mut serving = pin!(builder.serve_connection(TokioIo::new(stream.clone()), service));
             // The set polls its future only after a wakeup. Each poll takes a lock that all threads share.
-            let mut closing = FuturesUnordered::from_iter([wait_for_closing()]);
+            let mut closing = FuturesUnordered::from_iter([wait_for_connection_closing(&caller)]);
             tokio::select! {
                 biased;
                 result = &mut serving => return result,
                 _ = closing.next() => serving.as_mut().graceful_shutdown(),
             }
             connection.close_streams();
-            serving.await
+            tokio::select! {
+                biased;
+                result = serving => result,
+                // A graceful shutdown waits for a request's body and for the client's ping.
+                () = tokio::time::sleep(REVOKED_SHUTDOWN_TIMEOUT), if caller.is_revoked() => Ok(()),
+            }
         };
         let send_timeout = connection.wait_for_send_timeout(zonemeta_http::are_budgets_short, || {
             read_tcp_info(descriptor).tcpi_bytes_acked

@@ -13,6 +13,7 @@ use std::net::{IpAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::Either;
 use prometheus_client::metrics::counter::Counter;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
@@ -36,6 +37,17 @@ pub(crate) const REQUEST_BYTES_PER_HTTP_CONNECTION: usize = 16 << 10;
 /// The listeners share a thread with requests, so one round of its scheduler can take 100 ms.
 const ACCEPT_BATCH_SIZE: u32 = 32;
 
+/// Revoked credentials share these connections, on which they learn of their revocation, and take none of the others.
+const MAX_REVOKED_CONNECTION_COUNT: usize = 64;
+/// A revoked credential's connection answers with denials for this long, and closes once its requests have ended.
+const REVOKED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns once the connection of `caller` must start to close.
+pub(crate) async fn wait_for_revocation_timeout(caller: &Caller) {
+    caller.wait_for_revocation().await;
+    tokio::time::sleep(REVOKED_CONNECTION_TIMEOUT).await;
+}
+
 pub(crate) struct FrontendSettings {
     /// Its credentials also authenticate callers.
     pub client: ClientConfig,
@@ -58,6 +70,7 @@ pub(crate) struct Frontend {
     pub settings: FrontendSettings,
     pub native_connection_limit: Arc<ConnectionLimit>,
     http_connection_limit: Arc<ConnectionLimit>,
+    revoked_connection_limit: Arc<ConnectionLimit>,
     credentials: Arc<CredentialDirectory>,
     log_limiter: LogLimiter,
 }
@@ -101,6 +114,7 @@ impl Frontend {
             credentials,
             native_connection_limit: ConnectionLimit::new(settings.max_connection_count),
             http_connection_limit: ConnectionLimit::new(settings.max_connection_count.min(max_http_count)),
+            revoked_connection_limit: ConnectionLimit::new(MAX_REVOKED_CONNECTION_COUNT),
             log_limiter: LogLimiter::default(),
             settings,
         }))
@@ -110,9 +124,23 @@ impl Frontend {
         self.settings.client.tls.as_ref()
     }
 
-    pub async fn identify_caller(&self, identity: Option<Identity>, address: IpAddr) -> Caller {
+    /// Returns the caller, and what its connection must hold: `permit`, or one of the few for revoked credentials. Returns
+    /// `None` if none of those is left.
+    pub async fn identify_caller<P>(
+        &self,
+        identity: Option<Identity>,
+        address: IpAddr,
+        permit: P,
+    ) -> Option<(Caller, Either<P, ConnectionPermit>)> {
         let max_role = Role::from_identity(self.get_tls().map(TlsContext::get_identity));
-        Caller::from_identity(identity, address, max_role, &self.credentials).await
+        let caller = Caller::from_identity(identity, address, max_role, &self.credentials).await;
+        if !caller.is_revoked() {
+            return Some((caller, Either::Left(permit)));
+        }
+        Some((
+            caller,
+            Either::Right(self.revoked_connection_limit.acquire_permit((address, Role::Named)).ok()?),
+        ))
     }
 
     pub fn count_connections(&self) -> usize {

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::sync::Semaphore;
 use zonemeta_client::{
     Client, ForwardedRequest, Forwarder, OperationLabel, Options, PROXY_REFUSAL, ReplySink, find_proxy_error,
@@ -24,7 +26,7 @@ use zonemeta_transport::{
 };
 
 use super::Proxy;
-use crate::frontend::{Monitored, RequestWeight, load, read_tcp_info};
+use crate::frontend::{Monitored, RequestWeight, load, read_tcp_info, wait_for_revocation_timeout};
 use crate::network::client_connections::OVERLOADED;
 use crate::network::handshakes::ClientPermit;
 use crate::network::listener::AcceptedSocket;
@@ -35,6 +37,8 @@ const MAX_UNSENT_BYTES: usize = 4 << 20;
 const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(50);
 /// Per connection. The client's memory limit does not cover these operations while their buckets are checked.
 const MAX_LIMITED_OPERATION_COUNT: usize = 256;
+
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 struct CallerConnection {
     proxy: Arc<Proxy>,
@@ -105,8 +109,8 @@ impl Proxy {
             |socket| accept(socket, &hello, frontend.get_tls()),
             |stream| stream.remote_identity,
         );
-        let Some((stream, _permit)) = admission.await else { return };
-        self.serve_stream(stream, descriptor, remote_address, client).await;
+        let Some((stream, permit)) = admission.await else { return };
+        self.serve_stream(stream, descriptor, remote_address, client, permit).await;
     }
 
     /// Serves a connection that a node's listener has accepted, and drops `permit` at its end.
@@ -121,9 +125,10 @@ impl Proxy {
         let (proxy, client) = (self.clone(), thread.client.clone());
         thread.runtime.spawn(async move {
             if let Ok(descriptor) = handshake.register_socket() {
-                proxy.serve_stream(handshake.into_connection(), descriptor, remote_address, client).await;
+                proxy
+                    .serve_stream(handshake.into_connection(), descriptor, remote_address, client, permit)
+                    .await;
             }
-            drop(permit);
         });
     }
 
@@ -133,9 +138,12 @@ impl Proxy {
         descriptor: RawFd,
         remote_address: SocketAddr,
         client: Client,
+        permit: impl Sized,
     ) {
-        let caller =
-            Arc::new(self.frontend.identify_caller(stream.remote_identity, remote_address.ip()).await);
+        let identification =
+            self.frontend.identify_caller(stream.remote_identity, remote_address.ip(), permit);
+        let Some((caller, _permit)) = identification.await else { return };
+        let caller = Arc::new(caller);
         let account = self.frontend.settings.memory.get_account(MemoryClass::NativeResponses);
         let (responses, writer) = create_counted_frame_queue(MAX_UNSENT_BYTES, account);
         let connection = CallerConnection {
@@ -157,11 +165,14 @@ impl Proxy {
             || connection.get_write_interval(),
             || read_tcp_info(descriptor).tcpi_bytes_acked,
         );
+        // The set polls its future only after a wakeup.
+        let mut revocation = FuturesUnordered::from_iter([connection.wait_until_revoked_and_idle()]);
         let Err(error) = tokio::select! {
-            biased;
-            result = write => result,
-            result = connection.read_requests(stream.reader) => result,
-        };
+                   biased;
+                   result = write => result,
+                   result = connection.read_requests(stream.reader) => result,
+        _ = revocation.next() => Err(TransportError::Closed),
+               };
         tracing::debug!("the connection with {remote_address} ended: {error}");
     }
 }
@@ -185,6 +196,19 @@ impl CallerConnection {
                 Ok(request_count)
             });
             self.proxy.native_requests.inc_by(result.unwrap_or(Err(TransportError::Closed))?);
+        }
+    }
+
+    /// Requests that arrive meanwhile are denied at once, so they do not prolong the wait.
+    async fn wait_until_revoked_and_idle(&self) {
+        wait_for_revocation_timeout(&self.caller).await;
+        loop {
+            let is_idle = Arc::strong_count(&self.responses) == 1;
+            // This also lets the last response be written.
+            tokio::time::sleep(IDLE_POLL_INTERVAL).await;
+            if is_idle {
+                return;
+            }
         }
     }
 
@@ -237,10 +261,10 @@ impl CallerConnection {
         id: u64,
         timeout_ms: u32,
     ) -> Result<(), Rejection> {
-        let operation =
+        let mut operation =
             encoded.decode_operation().map_err(|error| Rejection::InvalidArgument(error.to_string()))?;
-        let execution = self.caller.authorize_operation(&operation).map_err(convert_refusal)?;
-        self.release.check_operation(&operation).map_err(convert_refusal)?;
+        let execution = self.caller.authorize_operation(&mut operation).map_err(convert_refusal)?;
+        self.release.check_operation(operation.get_unbound()).map_err(convert_refusal)?;
         let timeout = Duration::from_millis(MAX_TIMEOUT_MS.min(timeout_ms.into()));
         let options = Options::with_timeout(timeout - MAX_RESPONSE_MARGIN.min(timeout / 20));
         if execution == Execution::Direct {

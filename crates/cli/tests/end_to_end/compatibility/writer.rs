@@ -67,8 +67,14 @@ fn write_credentials(cluster: &DevCluster, prefix: &str) {
                 has_all_buckets: false,
                 buckets: vec![format!("{prefix}-plain")],
                 revocation_timeout_s: 60,
+                bindings: Default::default(),
             };
-            let request = ControlRequest::from(CredentialRequest::Put { name, last_version: 0, grant });
+            let request = ControlRequest::from(CredentialRequest::Put {
+                name,
+                last_version: 0,
+                grant,
+                rebinds_names: true,
+            });
             client.execute(request.into(), Options::with_timeout(TIMEOUT)).await.unwrap();
         }
     });
