@@ -1,6 +1,6 @@
 //! What a backup has seen of the catalog, and the buckets that follow from that for one time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -32,14 +32,30 @@ pub struct RestoredBucket {
     pub is_restored: bool,
     /// Whether it was created after that time.
     pub is_newer: bool,
+    /// Whether it was deleted before that time, and a recovery has lost its deletion.
+    pub is_revived: bool,
     /// When the deletion was seen, if there was one.
     pub deleted_at: Option<Timestamp>,
 }
+
+/// By bucket: the earliest and the latest `committed_at` of its changes in a backup.
+pub type ChangeTimes = HashMap<BucketId, (Timestamp, Timestamp)>;
 
 impl RestoredBucket {
     /// Returns the `creation_token` of its copy.
     pub fn compute_restored_token(&self, backup_id: &str, as_of: Timestamp) -> u64 {
         xxh3_64(format!("{backup_id} {} {}", as_of.0, self.info.creation_token).as_bytes())
+    }
+
+    /// Like [`RestoredBucket::compute_restored_token`], for a copy in the source. Every such copy keeps the upper half of the token.
+    pub fn compute_recreated_token(&self, backup_id: &str, as_of: Timestamp) -> u64 {
+        self.info.creation_token >> u32::BITS << u32::BITS
+            | self.compute_restored_token(backup_id, as_of) >> (u32::BITS + 1)
+    }
+
+    /// Whether `bucket` is this one, or a restore in the source has recreated either as the other.
+    pub fn has_same_origin(&self, bucket: &BucketInfo) -> bool {
+        self.info.creation_token >> u32::BITS == bucket.creation_token >> u32::BITS
     }
 
     /// Returns the settings that its copy gets after the objects. A running rule would expire them for their old times.
@@ -90,7 +106,14 @@ impl BucketRecord {
 
 /// Where `records`, in the order of their reads, leave the time of a change open, the result has the bucket and its later
 /// settings. Each can hold all versions that the alternative could.
-pub fn resolve_buckets(records: &[BucketRecord], as_of: Timestamp) -> BTreeMap<BucketId, RestoredBucket> {
+///
+/// The controller's clock has dated the creation and each read, and can have been wrong. The order of the reads and
+/// `change_times`, which have the shards' clocks, take precedence.
+pub fn resolve_buckets(
+    records: &[BucketRecord],
+    change_times: &ChangeTimes,
+    as_of: Timestamp,
+) -> BTreeMap<BucketId, RestoredBucket> {
     let mut buckets = BTreeMap::new();
     for BucketRecord { name, info, settings, changed_after, observed_at } in records {
         let bucket = buckets.entry(info.layout.bucket_id).or_insert_with(|| RestoredBucket {
@@ -98,7 +121,9 @@ pub fn resolve_buckets(records: &[BucketRecord], as_of: Timestamp) -> BTreeMap<B
             info: info.clone(),
             settings: settings.clone().unwrap_or_default(),
             is_restored: false,
-            is_newer: info.created_at > as_of,
+            is_newer: *changed_after > as_of
+                || (*observed_at > as_of && (info.created_at > as_of || *changed_after == as_of)),
+            is_revived: false,
             deleted_at: None,
         });
         if *changed_after < as_of {
@@ -106,7 +131,18 @@ pub fn resolve_buckets(records: &[BucketRecord], as_of: Timestamp) -> BTreeMap<B
             bucket.settings.versioning |= info.is_versioned;
         }
         if settings.is_none() {
-            bucket.deleted_at.get_or_insert(*observed_at);
+            bucket.deleted_at.get_or_insert((*observed_at).max(Timestamp(changed_after.0 + 1)));
+        }
+    }
+    // The names of the buckets that were still written after `as_of`.
+    let mut used_names = std::collections::BTreeSet::new();
+    for (bucket_id, bucket) in &mut buckets {
+        let times = change_times.get(bucket_id);
+        bucket.is_newer &= times.is_none_or(|&(first_time, _)| first_time > as_of);
+        bucket.is_newer |= used_names.contains(&bucket.name);
+        if let Some(&(_, last_time)) = times.filter(|&&(_, last_time)| last_time > as_of) {
+            bucket.deleted_at = bucket.deleted_at.map(|time| time.max(last_time));
+            used_names.insert(bucket.name.clone());
         }
     }
     let mut names = std::collections::BTreeSet::new();

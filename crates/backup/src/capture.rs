@@ -5,12 +5,13 @@ use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
     BulkScan, BulkScanKind, Error, HexBytes, ObjectFilter, Operation, Output, PackedRecord, Position,
     PositionRange, ReadChanges, Reply, RowContent, ShardId, ShardRequest, Timestamp, codec,
+    split_relocated_bytes,
 };
 
 use crate::{FileRecord, ScannedVersion, StoredChange};
 
 /// It exceeds the lag of `resolved_time`, and the difference between correct clocks.
-const MAX_CLOCK_LEAD_MS: u64 = 2000;
+pub const MAX_CLOCK_LEAD_MS: u64 = 2000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ScanProgress {
@@ -67,7 +68,10 @@ impl ScanProgress {
             range: PositionRange { start, end: range.end.clone() },
             is_single_bucket: false,
             max_rows: MAX_PAGE_ENTRIES,
-            kind: BulkScanKind::Objects(ObjectFilter::default()),
+            kind: BulkScanKind::Objects(ObjectFilter {
+                includes_relocated_bytes: true,
+                ..ObjectFilter::default()
+            }),
         };
         // The client routes a request that has a position by that, and ignores its shard ID.
         Operation::CallShard {
@@ -87,8 +91,9 @@ impl ScanProgress {
         let Reply::BulkPage(page) = *reply else { return Err(describe_malformed_output("a BulkPage")) };
         for row in page.rows {
             if let RowContent::Version { record, .. } = row.content {
-                let packed =
-                    PackedRecord::parse_bytes(&record).map_err(|_| describe_malformed_output("a record"))?;
+                let packed = split_relocated_bytes(&record)
+                    .and_then(|(_, packed)| PackedRecord::parse_bytes(packed))
+                    .map_err(|_| describe_malformed_output("a record"))?;
                 self.max_revision = self.max_revision.max(packed.stamp.revision);
                 self.version_count += 1;
                 codec::encode_stored_into(&ScannedVersion { position: row.position, record }, entries);

@@ -28,7 +28,7 @@ pub type BlockTable = BTreeMap<u32, Range<u64>>;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ScannedVersion {
     pub position: Position,
-    /// A [`zonemeta_protocol::PackedRecord`].
+    /// A [`zonemeta_protocol::PackedRecord`], or one of [`zonemeta_protocol::prepend_relocated_bytes`].
     pub record: Bytes,
 }
 

@@ -5,9 +5,11 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-use zonemeta_protocol::{BucketId, Error, Position, PositionRange, Timestamp};
+use zonemeta_protocol::{
+    BucketId, ChangeType, Error, PackedRecord, Position, PositionRange, Timestamp, split_relocated_bytes,
+};
 
-use crate::{KeyHistory, RestoredBucket, ScannedVersion, StoredChange};
+use crate::{AFTER_GAP, KeyHistory, RestoredBucket, ScannedVersion, StoredChange};
 
 const DIVISION_FACTOR: u64 = 4;
 /// Differs from the seed that selects a key's stripe.
@@ -93,7 +95,7 @@ impl<'a> KeyJoin<'a> {
             let Some([bucket, first]) = self.selection.find_buckets(change.bucket_id, &change.key) else {
                 continue;
             };
-            if self.range.contains(&bucket.info.layout.locate_key(&change.key)) {
+            if !bucket.is_revived && self.range.contains(&bucket.info.layout.locate_key(&change.key)) {
                 // The shard's clock can be behind the one that dated the bucket.
                 if bucket.is_newer {
                     change.committed_at = change.committed_at.max(Timestamp(self.as_of.0 + 1));
@@ -103,6 +105,24 @@ impl<'a> KeyJoin<'a> {
                 let key = (first.info.layout.bucket_id, std::mem::take(&mut change.key));
                 self.changes.entry(key).or_insert_with(|| Vec::with_capacity(1)).push(change);
             }
+        }
+    }
+
+    /// Takes a version from the scan or the changes of a generation after a gap, whose locations can be later than the restored
+    /// ones. Call after [`KeyJoin::add_changes`], in the order of generations.
+    pub fn add_later_revision(&mut self, bucket_id: BucketId, key: String, record: Bytes) {
+        let packed = split_relocated_bytes(&record).and_then(|(_, packed)| PackedRecord::parse_bytes(packed));
+        if packed.is_ok_and(|packed| packed.stamp.revision > packed.stamp.version) {
+            let change_type = ChangeType::Relocate;
+            let change = StoredChange {
+                bucket_id,
+                key,
+                committed_at: AFTER_GAP,
+                change_type,
+                removed_version: None,
+                record,
+            };
+            self.add_changes(vec![change]);
         }
     }
 
@@ -147,7 +167,10 @@ impl<'a> KeyJoin<'a> {
             return Ok(None);
         }
         let (bucket_id, key) = version.decode_key()?;
-        let buckets = self.selection.find_buckets(bucket_id, &key).filter(|[bucket, _]| !bucket.is_newer);
+        let buckets = self
+            .selection
+            .find_buckets(bucket_id, &key)
+            .filter(|[bucket, _]| !(bucket.is_newer || bucket.is_revived));
         let finished = self.finish_scanned_key();
         self.scanned = buckets.map(|[_, first]| (version.position, first, key, vec![version.record]));
         finished.transpose()

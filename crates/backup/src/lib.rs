@@ -10,18 +10,21 @@ mod data_files;
 mod expiry;
 mod join;
 mod manifest;
+mod relocations;
 mod replay;
 mod timeline;
+mod versions;
 
 use zonemeta_protocol::{Error, ErrorCode};
 
-pub use buckets::{BucketRecord, RestoredBucket, resolve_buckets};
-pub use capture::{FeedProgress, ScanProgress, limit_controller_time};
+pub use buckets::{BucketRecord, ChangeTimes, RestoredBucket, resolve_buckets};
+pub use capture::{FeedProgress, MAX_CLOCK_LEAD_MS, ScanProgress, limit_controller_time};
 pub use data_files::*;
 pub use join::{JoinedKey, KeyJoin, KeySelection};
 pub use manifest::*;
-pub use replay::{KeyHistory, Undo, UndoOptions, Version, decode_version};
+pub use replay::{AFTER_GAP, KeyHistory, Undo, UndoOptions};
 pub use timeline::{Backup, Generation, Interval};
+pub use versions::{Version, decode_version};
 
 pub fn describe_damage(file_name: &str, reason: impl std::fmt::Display) -> Error {
     Error::new(ErrorCode::PreconditionFailed, format!("the backup is damaged: {file_name}: {reason:.300}"))

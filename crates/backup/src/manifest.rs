@@ -1,6 +1,7 @@
 //! The JSON files that describe a backup. Each names only files that were durable before it was written.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,9 @@ pub struct Manifest {
     pub catalog_time: Timestamp,
     /// By hold ID, also for an earlier generation.
     pub restorable_until: BTreeMap<u64, Timestamp>,
+    /// The disjoint periods in which a shard dated its changes too late, because its clock had been ahead.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub clock_leads: Vec<Range<Timestamp>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,7 +142,16 @@ impl Manifest {
         self.merge_scans_and_expiries(other);
     }
 
+    pub fn add_clock_lead(&mut self, mut period: Range<Timestamp>) {
+        let (start, end) = (period.start, period.end);
+        for other in self.clock_leads.extract_if(.., |other| other.start <= end && start <= other.end) {
+            period = period.start.min(other.start)..period.end.max(other.end);
+        }
+        self.clock_leads.push(period);
+    }
+
     fn merge_scans_and_expiries(&mut self, other: Manifest) {
+        other.clock_leads.into_iter().for_each(|period| self.add_clock_lead(period));
         self.scans.iter_mut().zip(other.scans).for_each(|(scan, other)| scan.merge_progress(other));
         for (hold_id, time) in other.restorable_until {
             let latest = self.restorable_until.entry(hold_id).or_default();

@@ -5,17 +5,17 @@
 
 use std::collections::BTreeMap;
 
+use zonemeta_objects::RelocatedBytes;
 use zonemeta_protocol::{
-    ChangeType, Condition, Error, Location, ObjectContent, PackedRecord, Record, RecordStamp, Timestamp,
+    BucketId, ChangeType, Condition, Error, Location, ObjectContent, Record, RecoveryEpoch, Timestamp,
 };
 
-use crate::{StoredChange, describe_damage};
+use crate::relocations::map_locations;
+use crate::versions::{Versions, apply_change, find_current_record};
+use crate::{StoredChange, Version, decode_version};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Version {
-    pub record: Record,
-    pub is_delete_marker: bool,
-}
+/// The `committed_at` of a revision that a generation after a gap has. Earlier changes of its key may be missing.
+pub const AFTER_GAP: Timestamp = Timestamp(u64::MAX);
 
 #[derive(Debug, Default)]
 pub struct KeyHistory {
@@ -25,18 +25,32 @@ pub struct KeyHistory {
     current: Option<Record>,
     /// Replaces the locations of the restored current record in a put, because a relocation has released those.
     relocated_locations: Option<Vec<Location>>,
-    /// Of the last change after the restored time, other than a relocation.
+    /// Of the last write after the restored time. A relocation, and a change of a noncurrent version, is none.
     changed_at: Option<Timestamp>,
+    /// The bucket of that write.
+    pub changed_bucket_id: Option<BucketId>,
+    /// Set if that write has deleted a record, as a lifecycle rule does too.
+    deletion: Option<Deletion>,
     /// The highest version that the key is known to have had up to the restored time.
     max_version: u64,
     /// Whether a lookup has found a record from before the restored time.
     is_current_older: bool,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Deletion {
+    record_age_ms: u64,
+    previous_changed_at: Option<Timestamp>,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct UndoOptions {
     pub changed_after: Option<Timestamp>,
     pub changed_before: Option<Timestamp>,
+    /// The start of the restore, by the clock of the key's shard. No later write is undone.
+    pub started_at: Option<Timestamp>,
+    /// The lowest age at which a lifecycle rule can have deleted the key's record.
+    pub expiry_age_ms: Option<u64>,
     pub deletes_newer: bool,
     pub deletes_revived: bool,
 }
@@ -52,35 +66,30 @@ pub enum Undo {
     Newer,
     /// Like `Newer`, but its record is from before that time, so a recovery has lost its delete, or it was imported.
     Revived,
+    /// It was written during the restore.
+    Conflict,
+    /// Like `Unselected` or `Conflict`, unless its last change was the expiry of a record that the restore would replace.
+    PossiblyExpired,
     Put(Condition, ObjectContent),
     Delete(Condition),
 }
 
-pub fn decode_version(bytes: &[u8]) -> Result<Version, Error> {
-    let describe_error = |error| describe_damage("a record", error);
-    let packed = PackedRecord::parse_bytes(bytes).map_err(describe_error)?;
-    let RecordStamp { version, revision, modified_at } = packed.stamp;
-    let record =
-        Record { version, revision, modified_at, content: packed.decode_content().map_err(describe_error)? };
-    Ok(Version { record, is_delete_marker: packed.is_delete_marker() })
-}
-
-fn insert_version(versions: &mut BTreeMap<u64, Version>, bytes: &[u8]) -> Result<(), Error> {
-    let version = decode_version(bytes)?;
-    versions.insert(version.record.version, version);
-    Ok(())
-}
-
-fn apply_change(versions: &mut BTreeMap<u64, Version>, change: &StoredChange) -> Result<(), Error> {
-    change.removed_version.and_then(|version| versions.remove(&version));
-    if !change.record.is_empty() {
-        insert_version(versions, &change.record)?;
+impl UndoOptions {
+    fn is_selected(&self, changed_at: Option<Timestamp>) -> bool {
+        self.changed_after.is_none_or(|time| changed_at > Some(time))
+            && self.changed_before.is_none_or(|time| changed_at < Some(time))
     }
-    Ok(())
+
+    fn is_concurrent(&self, changed_at: Option<Timestamp>) -> bool {
+        self.started_at.is_some_and(|time| changed_at > Some(time))
+    }
 }
 
-fn find_current_record(versions: &BTreeMap<u64, Version>) -> Option<&Record> {
-    versions.values().next_back().filter(|version| !version.is_delete_marker).map(|version| &version.record)
+/// Whether `later` results from every change that has led to `earlier`. A recovery can have lost a revision of an earlier epoch.
+fn is_later_revision(later: &Record, earlier: &Record) -> bool {
+    (later.version, RecoveryEpoch::from_version(later.revision))
+        == (earlier.version, RecoveryEpoch::from_version(earlier.revision))
+        && later.revision > earlier.revision
 }
 
 impl KeyHistory {
@@ -90,49 +99,71 @@ impl KeyHistory {
         earlier: &[StoredChange],
         later: &[StoredChange],
     ) -> Result<KeyHistory, Error> {
-        let mut restored = BTreeMap::new();
-        scanned.iter().try_for_each(|record| insert_version(&mut restored, record.as_ref()))?;
+        let mut restored = Versions::new();
+        for record in scanned {
+            let version = decode_version(record.as_ref())?;
+            restored.insert(version.record.version, version);
+        }
         earlier.iter().try_for_each(|change| apply_change(&mut restored, change))?;
         let removed_versions = earlier.iter().filter_map(|change| change.removed_version);
         let max_version = removed_versions.chain(restored.keys().next_back().copied()).max().unwrap_or(0);
+        let mut history = KeyHistory { restored, max_version, ..KeyHistory::default() };
         if later.is_empty() {
-            return Ok(KeyHistory {
-                current: find_current_record(&restored).cloned(),
-                restored,
-                max_version,
-                ..KeyHistory::default()
-            });
+            return Ok(KeyHistory { current: find_current_record(&history.restored).cloned(), ..history });
         }
-        let (mut present, mut changed_at) = (restored.clone(), None);
-        let mut relocated_locations = None;
+        let mut present = history.restored.clone();
         for change in later {
             if change.change_type == ChangeType::Relocate {
-                let relocated = decode_version(&change.record)?.record;
-                follow_relocation(&mut restored, &present, &relocated);
-                if let Some((record, previous)) =
-                    find_current_record(&restored).zip(present.get(&relocated.version))
-                {
-                    // A later version can share the locations of the restored one.
-                    let locations = relocated_locations.as_ref().unwrap_or(&record.content.locations);
-                    if record.version == relocated.version
-                        || (!locations.is_empty() && *locations == previous.record.content.locations)
-                    {
-                        relocated_locations = Some(relocated.content.locations);
-                    }
-                }
-            } else {
-                changed_at = Some(change.committed_at);
+                history.replay_relocation(&mut present, change)?;
+                continue;
             }
+            let find_stamp = |versions: &Versions| {
+                find_current_record(versions)
+                    .map(|record| (record.version, record.revision, record.modified_at))
+            };
+            let before = find_stamp(&present);
             apply_change(&mut present, change)?;
+            let is_delete = change.change_type == ChangeType::Delete;
+            // A delete also counts if it only adds a marker above another.
+            if find_stamp(&present) != before || (is_delete && before.is_none()) {
+                history.deletion = before.filter(|_| is_delete).map(|(.., modified_at)| Deletion {
+                    record_age_ms: change.committed_at.0.saturating_sub(modified_at.0),
+                    previous_changed_at: history.changed_at,
+                });
+                (history.changed_at, history.changed_bucket_id) =
+                    (Some(change.committed_at), Some(change.bucket_id));
+            }
         }
-        Ok(KeyHistory {
-            restored,
-            current: find_current_record(&present).cloned(),
-            relocated_locations,
-            changed_at,
-            max_version,
-            is_current_older: false,
-        })
+        Ok(KeyHistory { current: find_current_record(&present).cloned(), ..history })
+    }
+
+    fn replay_relocation(&mut self, present: &mut Versions, change: &StoredChange) -> Result<(), Error> {
+        let relocated = decode_version(&change.record)?.record;
+        let previous = present.get(&relocated.version).map(|version| &version.record);
+        if change.committed_at == AFTER_GAP
+            && !previous.is_some_and(|previous| {
+                is_later_revision(&relocated, previous)
+                    && relocated.content.locations != previous.content.locations
+            })
+        {
+            return Ok(());
+        }
+        if let Some(previous) = previous {
+            self.follow_relocation(previous, &relocated);
+            move_restored_versions(&mut self.restored, present, previous, &relocated);
+        }
+        apply_change(present, change)
+    }
+
+    /// Updates the locations of the put. A later version can share some of the restored one's.
+    fn follow_relocation(&mut self, previous: &Record, relocated: &Record) {
+        let Some(record) = find_current_record(&self.restored) else { return };
+        let locations = self.relocated_locations.as_ref().unwrap_or(&record.content.locations);
+        let mapped = match record.version == relocated.version {
+            true => Some(relocated.content.locations.clone()),
+            false => map_locations(locations, &previous.content.locations, &relocated.content.locations),
+        };
+        self.relocated_locations = mapped.or(self.relocated_locations.take());
     }
 
     /// Takes the result of a lookup, if changes are missing. A later revision of the restored version has its latest locations.
@@ -142,12 +173,48 @@ impl KeyHistory {
             .as_ref()
             .is_some_and(|record| record.version <= self.max_version || record.modified_at < started_at);
         if let Some((current, restored)) = current.as_ref().zip(find_current_record(&self.restored))
-            && current.version == restored.version
-            && current.revision > restored.revision
+            && is_later_revision(current, restored)
         {
             self.relocated_locations = Some(current.content.locations.clone());
         }
+        (self.changed_at, self.deletion) = (current.as_ref().map(|record| record.modified_at), None);
         self.current = current;
+    }
+
+    /// Returns the key's record after the last known change.
+    pub fn get_current_record(&self) -> Option<&Record> {
+        self.current.as_ref()
+    }
+
+    /// Returns the version that was current at the restored time.
+    pub fn find_restored_version(&self) -> Option<u64> {
+        find_current_record(&self.restored).map(|record| record.version)
+    }
+
+    /// Takes a lookup after a failed condition. Returns false unless `record` is the known one after relocations.
+    pub fn adopt_relocation(&mut self, record: Record) -> bool {
+        let Some(previous) = self.current.take_if(|previous| {
+            let (old, new) = (&previous.content, &record.content);
+            previous.version == record.version
+                && old.metadata == new.metadata
+                && old.locations != new.locations
+        }) else {
+            return false;
+        };
+        self.follow_relocation(&previous, &record);
+        self.current = Some(record);
+        true
+    }
+
+    /// Takes a lookup of the restored version, after the shard has refused the put because a relocation has released its
+    /// locations. That proves that the cluster has not lost those locations. Returns false if `record` is outdated.
+    pub fn adopt_stored_version(&mut self, record: Record) -> bool {
+        let is_known =
+            find_current_record(&self.restored).is_some_and(|restored| restored.revision <= record.revision);
+        if is_known {
+            self.relocated_locations = Some(record.content.locations);
+        }
+        is_known
     }
 
     /// Whether only a bucket with versioning can hold the restored versions.
@@ -155,48 +222,66 @@ impl KeyHistory {
         self.restored.len() > 1 || self.restored.values().any(|version| version.is_delete_marker)
     }
 
-    pub fn plan_undo(self, options: &UndoOptions) -> Undo {
+    pub fn plan_undo(&self, options: &UndoOptions) -> Undo {
         let mut content = find_current_record(&self.restored).map(|record| record.content.clone());
-        if let Some((content, locations)) = content.as_mut().zip(self.relocated_locations) {
-            content.locations = locations;
+        if let Some((content, locations)) = content.as_mut().zip(self.relocated_locations.as_ref()) {
+            content.locations.clone_from(locations);
         }
-        let is_selected = options.changed_after.is_none_or(|time| self.changed_at > Some(time))
-            && options.changed_before.is_none_or(|time| self.changed_at < Some(time));
+        let (is_selected, is_concurrent) =
+            (options.is_selected(self.changed_at), options.is_concurrent(self.changed_at));
+        let may_be_expired = self.deletion.is_some_and(|Deletion { record_age_ms, previous_changed_at }| {
+            options.expiry_age_ms.is_some_and(|age_ms| record_age_ms >= age_ms)
+                && previous_changed_at.is_some()
+                && options.is_selected(previous_changed_at)
+                && !options.is_concurrent(previous_changed_at)
+        });
         let condition = self.current.as_ref().map_or(Condition::IfAbsent, |record| Condition::IfRevision {
             revision: record.revision,
             version: Some(record.version),
         });
+        let is_deleted = options.deletes_newer || (options.deletes_revived && self.is_current_older);
         match content {
             _ if content.as_ref() == self.current.as_ref().map(|record| &record.content) => Undo::Unchanged,
+            _ if may_be_expired && (!is_selected || is_concurrent) => Undo::PossiblyExpired,
             _ if !is_selected => Undo::Unselected,
+            None if !is_deleted && self.is_current_older => Undo::Revived,
+            None if !is_deleted => Undo::Newer,
+            _ if is_concurrent => Undo::Conflict,
             Some(content) => Undo::Put(condition, content),
-            None if options.deletes_newer || (options.deletes_revived && self.is_current_older) => {
-                Undo::Delete(condition)
-            }
-            None if self.is_current_older => Undo::Revived,
-            None => Undo::Newer,
+            None => Undo::Delete(condition),
         }
     }
 }
 
 /// Also moves a removed version whose locations a later put has kept, because the relocation releases its bytes too.
-fn follow_relocation(
-    restored: &mut BTreeMap<u64, Version>,
-    present: &BTreeMap<u64, Version>,
+fn move_restored_versions(
+    restored: &mut Versions,
+    present: &Versions,
+    previous: &Record,
     relocated: &Record,
 ) {
-    let Some(previous) = present.get(&relocated.version).map(|version| &version.record.content.locations)
-    else {
-        return;
-    };
-    for Version { record, .. } in
-        restored.values_mut().filter(|version| version.record.content.locations == *previous)
-    {
-        if record.version == relocated.version {
+    let (before, after) = (&previous.content.locations, &relocated.content.locations);
+    let mut all_released = None;
+    for version in restored.values_mut() {
+        let record = &mut version.record;
+        let locations = if record.version == relocated.version {
             record.revision = relocated.revision;
-        } else if previous.is_empty() || present.contains_key(&record.version) {
+            after.clone()
+        } else if !present.contains_key(&record.version)
+            && let Some(locations) = map_locations(&record.content.locations, before, after)
+        {
+            locations
+        } else {
             continue;
-        }
-        record.content.locations.clone_from(&relocated.content.locations);
+        };
+        let released = RelocatedBytes::from_relocation(&record.content.locations, &locations);
+        record.content.locations = locations;
+        version.add_relocated_bytes(released.clone());
+        all_released = RelocatedBytes::merge_bytes(all_released, released);
     }
+    restored
+        .values_mut()
+        .next_back()
+        .into_iter()
+        .for_each(|newest| newest.add_relocated_bytes(all_released.take()));
 }

@@ -80,6 +80,14 @@ impl Backup {
         intervals.collect()
     }
 
+    /// Returns the longest interval between each two gaps after `interval`.
+    pub fn list_later_intervals(&self, interval: &Interval<'_>) -> Vec<Interval<'_>> {
+        let mut intervals = self.list_intervals();
+        intervals.retain(|later| later.end > interval.end);
+        intervals.dedup_by_key(|later| later.end);
+        intervals
+    }
+
     /// Returns the interval with the latest scan that restores `as_of`, which defaults to the latest time. `present` extends
     /// the last interval, for a restore that reads the source's later changes.
     pub fn select_interval(

@@ -136,7 +136,7 @@ fn keep_a_bucket_and_take_its_later_settings_while_the_time_of_a_change_is_unkno
     records.extend(BucketRecord::from_entry(&entry, Timestamp(30), Timestamp(40)));
     let records = BucketRecord::decode_block("changes", &BucketRecord::encode_block(&records)).unwrap();
     let find_versioning = |as_of| {
-        let bucket = resolve_buckets(&records, Timestamp(as_of)).remove(&BucketId(1))?;
+        let bucket = resolve_buckets(&records, &ChangeTimes::new(), Timestamp(as_of)).remove(&BucketId(1))?;
         bucket.is_restored.then_some(bucket.settings.versioning)
     };
     assert_eq!(
@@ -181,8 +181,7 @@ fn follow_bytes_that_an_overwrite_has_kept_and_select_a_key_regardless_of_reloca
         let options = UndoOptions {
             changed_after: Some(Timestamp(changed_after)),
             changed_before: Some(Timestamp(changed_before)),
-            deletes_newer: false,
-            deletes_revived: false,
+            ..UndoOptions::default()
         };
         KeyHistory::replay_changes(&[build_record(1, 1, 5, 100).pack_bytes()], &[], &later)
             .unwrap()
@@ -205,4 +204,82 @@ fn limit_the_controller_time_only_if_both_other_clocks_are_behind_it() {
             limit_controller_time(Timestamp(90_000), Timestamp(local_time), resolved_time.map(Timestamp));
         assert_eq!(time, Timestamp(expected));
     }
+}
+
+#[test]
+fn date_a_key_by_the_last_write_of_its_current_record_and_report_a_possible_expiry() {
+    let build_deletion = |time_ms, change_type, version| StoredChange {
+        record: Default::default(),
+        ..build_change(time_ms, change_type, Some(version), Record::default())
+    };
+    let overwrite = build_change(10, ChangeType::Put, None, build_record(2, 2, 0, 200));
+    let plan_undo = |last_change: StoredChange, options| {
+        let scanned = [build_record(1, 1, 5, 100).pack_bytes()];
+        KeyHistory::replay_changes(&scanned, &[], &[overwrite.clone(), last_change])
+            .unwrap()
+            .plan_undo(&options)
+    };
+    let limit = Some(Timestamp(20));
+    for (options, omission) in [
+        (UndoOptions { changed_before: limit, ..UndoOptions::default() }, Undo::Unselected),
+        (UndoOptions { started_at: limit, ..UndoOptions::default() }, Undo::Conflict),
+    ] {
+        let condition = Condition::IfRevision { revision: 2, version: Some(2) };
+        let put = Undo::Put(condition, build_record(1, 1, 5, 100).content);
+        assert_eq!(plan_undo(build_deletion(30, ChangeType::DeleteVersion, 1), options), put);
+        let update = build_change(30, ChangeType::UpdateMetadata, None, build_record(2, 3, 0, 200));
+        assert_eq!(plan_undo(update, options), omission);
+
+        let mut marker = Vec::new();
+        pack_record(&RecordStamp { version: 3, revision: 3, modified_at: Timestamp(30) }, None, &mut marker);
+        let delete = StoredChange {
+            record: marker.into(),
+            removed_version: None,
+            ..build_deletion(30, ChangeType::Delete, 2)
+        };
+        assert_eq!(plan_undo(delete.clone(), UndoOptions { expiry_age_ms: Some(31), ..options }), omission);
+        assert_eq!(
+            plan_undo(delete, UndoOptions { expiry_age_ms: Some(30), ..options }),
+            Undo::PossiblyExpired
+        );
+    }
+}
+
+#[test]
+fn date_the_creation_and_the_deletion_of_a_bucket_by_its_changes_if_the_controller_clock_was_wrong() {
+    let build_info = |id, created_at| {
+        BucketInfo::new(BucketLayout::new(BucketId(id), 1), Timestamp(created_at), id.into())
+    };
+    let list_restored = |records: &[BucketRecord], times: &[(u32, u64, u64)], as_of| {
+        let times =
+            times.iter().map(|&(id, first, last)| (BucketId(id), (Timestamp(first), Timestamp(last))));
+        let buckets = resolve_buckets(records, &times.collect(), Timestamp(as_of));
+        Vec::from_iter(buckets.iter().filter(|(_, bucket)| bucket.is_restored).map(|(id, _)| id.0))
+    };
+    let mut entry =
+        CatalogEntry { name: "photos".into(), current: Some(build_info(1, 9000)), ..CatalogEntry::default() };
+    assert_eq!(
+        list_restored(&BucketRecord::from_entry(&entry, Timestamp(0), Timestamp(9001)), &[(1, 50, 60)], 55),
+        [1]
+    );
+    let mut records = BucketRecord::from_entry(&entry, Timestamp(0), Timestamp(20));
+    assert_eq!(list_restored(&records, &[], 55), [1]);
+
+    // The clock is behind at the deletion and the recreation, which happen at about 80.
+    entry.deleted.extend(entry.current.replace(build_info(2, 30)));
+    records.extend(BucketRecord::from_entry(&entry, Timestamp(40), Timestamp(35)));
+    assert_eq!(
+        [40, 75, 85].map(|as_of| list_restored(&records, &[(1, 70, 79), (2, 81, 90)], as_of)),
+        [[1], [1], [2]]
+    );
+}
+
+#[test]
+fn merge_the_overlapping_periods_in_which_a_clock_was_ahead() {
+    let mut manifest = Manifest::default();
+    [(10, 20), (50, 60), (15, 30)]
+        .into_iter()
+        .for_each(|(start, end)| manifest.add_clock_lead(Timestamp(start)..Timestamp(end)));
+    let manifest: Manifest = decode_document("manifest", &encode_document(&manifest)).unwrap();
+    assert_eq!(manifest.clock_leads, [Timestamp(50)..Timestamp(60), Timestamp(10)..Timestamp(30)]);
 }

@@ -131,6 +131,7 @@ pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Re
                 change_retention_s,
                 lifecycle_rules: lifecycle_rules.unwrap_or_default(),
                 quota: Quota { max_objects, max_bytes },
+                is_restored: false,
             };
             session.client.create_bucket_with_options(&bucket, stripe_count, options).await?;
             session.print_result(Output::Done, &format!("created bucket {bucket}"))

@@ -41,23 +41,27 @@ pub async fn list_buckets(client: &Client, options: Options) -> Result<Vec<(Stri
     }
 }
 
-/// Sends [`BucketCommand::ExtendRetention`] to every shard of the bucket. A failure in one stripe stops no other.
-pub async fn extend_bucket_retention(client: &Client, layout: BucketLayout) {
+/// Sends `command`, which returns `BucketState`, to every shard of the bucket. A failure in one stripe stops no other.
+pub async fn broadcast_command(client: &Client, layout: BucketLayout, command: &BucketCommand) -> Result<()> {
     let call_shards = async |mut range: PositionRange| {
         while range.start < range.end {
-            let request =
-                BucketRequest { position: range.start, layout, command: BucketCommand::ExtendRetention };
+            let request = BucketRequest { position: range.start, layout, command: command.clone() };
             // The client routes a request that has a position by that, and ignores its shard ID.
             let operation =
                 Operation::CallShard { shard_id: ShardId::CONTROLLER, request: Box::new(request.into()) };
-            let Ok(Output::Reply(reply)) = client.execute(operation, Options::default()).await else {
-                return;
-            };
-            let Reply::BucketState { shard_end, .. } = *reply else { return };
-            range.start = shard_end;
+            if let Output::Reply(reply) = client.execute(operation, Options::default()).await?
+                && let Reply::BucketState { shard_end, .. } = *reply
+            {
+                range.start = shard_end;
+            } else {
+                bail!("a shard's reply is not a BucketState");
+            }
         }
+        Ok(())
     };
-    stream::iter(layout.iter_stripe_ranges()).for_each_concurrent(CONCURRENT_STRIPE_COUNT, call_shards).await;
+    let results =
+        stream::iter(layout.iter_stripe_ranges()).map(call_shards).buffer_unordered(CONCURRENT_STRIPE_COUNT);
+    results.collect::<Vec<_>>().await.into_iter().collect()
 }
 
 /// Returns every entry, also those without a current bucket. One that changes meanwhile has its latest version last.

@@ -72,12 +72,17 @@ pub async fn run_scan_command(session: &Session, command: ScanCommand) -> Result
                 Some(partition) => vec![partition],
                 None => list_partitions(bucket.as_deref()).await?,
             };
-            print_entries(session, partitions, ObjectFilter { volume_ids, sealed_at: None }, &options)
-                .await
-                .map(drop)
+            print_entries(
+                session,
+                partitions,
+                ObjectFilter { volume_ids, sealed_at: None, ..Default::default() },
+                &options,
+            )
+            .await
+            .map(drop)
         }
         ScanCommand::CheckVolumes { volume_ids, sealed_at, options } => {
-            let filter = ObjectFilter { volume_ids, sealed_at: Some(sealed_at) };
+            let filter = ObjectFilter { volume_ids, sealed_at: Some(sealed_at), ..Default::default() };
             let entry_count = print_entries(session, list_partitions(None).await?, filter, &options).await?;
             ensure!(
                 entry_count == 0,

@@ -190,6 +190,9 @@ impl Catalog {
             stripe_count,
             stripe_depth: options.stripe_depth,
         };
+        if options.is_restored {
+            (entry.purged.horizon_ms, entry.purged_times) = (entry.purged.horizon_ms.max(created_at.0), None);
+        }
         entry.current = Some(BucketInfo {
             version_base,
             is_versioned: options.versioning,

@@ -99,7 +99,7 @@ pub struct VersionBody {
 
 impl From<ObjectVersion> for VersionBody {
     fn from(
-        ObjectVersion { key, is_latest, is_delete_marker, has_content, record }: ObjectVersion,
+        ObjectVersion { key, is_latest, is_delete_marker, has_content, record, .. }: ObjectVersion,
     ) -> VersionBody {
         VersionBody {
             key,

@@ -181,6 +181,7 @@ impl ObjectMachine {
             merged.merge_descriptor(descriptor);
         }
         merged.stripe_count = previous.stripe_count.max(descriptor.stripe_count);
+        merged.restored_at = previous.restored_at.max(descriptor.restored_at);
         if merged == previous {
             return;
         }

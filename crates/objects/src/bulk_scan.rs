@@ -7,6 +7,7 @@ use zonemeta_replication::{MachineContext, ReplyId};
 use crate::garbage::{GarbageForm, GarbageRequest};
 use crate::machine::{ObjectMachine, start_snapshot_read};
 use crate::object_scan::read_object_page;
+use crate::pipeline::Sequenced;
 use crate::usage::{StripeSums, sum_rows};
 use crate::validation::get_bucket_id;
 
@@ -27,6 +28,7 @@ impl ObjectMachine {
         match kind {
             BulkScanKind::Objects(mut filter) => {
                 range.end = range.end.min(self.range.end.clone());
+                filter.includes_relocated_bytes &= Feature::SafeRestores.is_enabled(context.cluster_version);
                 let stamp = self.commit_clock.get_next_stamp();
                 let is_deleted = if is_single_bucket { None } else { self.build_deleted_bucket_filter() };
                 let job = self.memory.build_reply_job(reply_id, move |reader| {
@@ -38,6 +40,19 @@ impl ObjectMachine {
                     Ok(Reply::BulkPage(Box::new(BulkPage { stamp, ..page })))
                 });
                 start_snapshot_read(context, reply_id, job);
+            }
+            BulkScanKind::Watermark => {
+                let page = BulkPage {
+                    reached: range.end.min(self.range.end.clone()),
+                    stamp: self.commit_clock.get_next_stamp(),
+                    last_revision: (self.epoch.is_some() || self.version_counter == 0)
+                        .then_some(self.version_counter),
+                    ..BulkPage::default()
+                };
+                // Another leader would reuse the counters of unapplied writes.
+                let sequence = self.pipeline.get_last_sequence();
+                let value = Ok(Reply::BulkPage(Box::new(page)));
+                self.pipeline.respond_when_applied(context.effects, reply_id, Sequenced { value, sequence });
             }
             BulkScanKind::Usage => {
                 range.end = range.end.min(self.range.end.clone());
@@ -78,7 +93,7 @@ impl ObjectMachine {
             {
                 Err(rejection)
             }
-            BulkScanKind::Usage => Ok(()),
+            BulkScanKind::Usage | BulkScanKind::Watermark => Ok(()),
             BulkScanKind::Objects(filter) => {
                 filter.sealed_at.map_or(Ok(()), |time| self.check_expiry(context, time))
             }

@@ -3,22 +3,23 @@
 use std::cell::LazyCell;
 
 use zonemeta_protocol::{
-    ImportedVersion, Location, Position, Record, RecordStamp, Timestamp, WriteFailure, WriteOutcome,
-    get_uuid_time_ms,
+    Feature, ImportedVersion, Location, Mutation, Position, Record, RecordStamp, Timestamp, WriteFailure,
+    WriteOutcome, get_uuid_time_ms,
 };
 use zonemeta_storage::{RowReader, StorageResult};
 
 use crate::extents::ExtentSet;
 use crate::key_change::{KeyChange, NewVersion, StoredVersion};
 use crate::machine::ObjectMachine;
-use crate::record_row::{ImportRevisions, RecordRow, StoredDigest, decode_row};
+use crate::record_row::{ImportRevisions, RecordRow, StoredDigest, decode_row, replace_relocated_bytes};
 use crate::related_rows::RelatedRows;
+use crate::relocated_bytes::RelocatedBytes;
 use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY};
 use crate::tombstones::{ImportTombstone, compute_fingerprint, visit_tombstones};
 use crate::write::Evaluation;
 
 /// What the rows of a key show of the deletes and releases that an import would undo.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Removals {
     /// The time of a delete that left the key absent, if that is newer than the record by version or by time.
     newer_delete_at: Option<Timestamp>,
@@ -95,6 +96,22 @@ fn is_later_revision(record: &Record, row: &RecordRow<'_>) -> StorageResult<bool
         && checksum == record.content.checksum)
 }
 
+/// Whether `record` is newer than `row`, whose version is lower. Versions from one source order its writes. A write to this
+/// cluster has an unrelated version.
+fn is_superseded(row: &RecordRow<'_>, record: &Record) -> bool {
+    row.is_imported() || row.packed.stamp.modified_at < record.modified_at
+}
+
+impl Evaluation<'_> {
+    /// Returns the fingerprints that an import brings from its source. Validation has decoded them once.
+    #[inline]
+    pub(crate) fn decode_imported_bytes(&self) -> Option<RelocatedBytes> {
+        let Mutation::Import(import) = &self.write.mutation else { return None };
+        let relocated = RelocatedBytes::decode_field(&import.relocated_bytes).ok().flatten();
+        relocated.filter(|_| Feature::SafeEdits.is_enabled(self.context.cluster_version))
+    }
+}
+
 impl ObjectMachine {
     pub(crate) fn import_version(
         &mut self,
@@ -106,6 +123,15 @@ impl ObjectMachine {
         self.extend_retention(position);
         let (history, newest_history) =
             (decode_row(related.version.as_ref())?, decode_row(related.newest_versions.first())?);
+        if let (None, Some(marker)) = (&evaluation.record, &newest_history)
+            && rows::find_expired_version(marker.uuid).is_some_and(|version| version < record.version)
+            && let preceding = decode_row(related.newest_versions.get(1))?
+            && preceding
+                .as_ref()
+                .is_none_or(|row| row.packed.stamp.version < record.version && is_superseded(row, record))
+        {
+            return self.import_above_expiry(evaluation, related, import, marker, preceding);
+        }
         let latest = evaluation.record.as_ref().or(newest_history.as_ref());
         let existing = latest.filter(|row| row.packed.stamp.version == record.version).or(history.as_ref());
         let is_latest = latest.is_none_or(|row| row.packed.stamp.version <= record.version);
@@ -115,10 +141,7 @@ impl ObjectMachine {
             (None, None) => related.removals.newer_delete_at.is_none_or(|deleted_at| {
                 deleted_at.0 < self.clock.time.horizon_ms && related.removals.is_released
             }),
-            // Versions from one source order its writes. A write to this cluster has an unrelated version.
-            (None, Some(row)) if is_latest => {
-                row.is_imported() || row.packed.stamp.modified_at < record.modified_at
-            }
+            (None, Some(row)) if is_latest => is_superseded(row, record),
             (None, Some(_)) => write.is_versioned,
         };
         if !is_accepted {
@@ -168,6 +191,45 @@ impl ObjectMachine {
             return Ok(outcome);
         }
         Ok(self.record_outcome(evaluation, outcome, Vec::new()))
+    }
+
+    /// Removes the `marker` with which a lifecycle rule has expired an older version, and then executes the import. The rule
+    /// would not have added it if the import had come first. `preceding` is the newest history row below it.
+    fn import_above_expiry(
+        &mut self,
+        evaluation: &Evaluation<'_>,
+        related: &RelatedRows,
+        import: &ImportedVersion,
+        marker: &RecordRow<'_>,
+        preceding: Option<RecordRow<'_>>,
+    ) -> StorageResult<WriteOutcome> {
+        if !import.restore_deleted && self.may_be_removed(evaluation, &related.removals, import) {
+            return Ok(self.record_failure(evaluation, WriteFailure::MayBeCollected));
+        }
+        let before = StoredVersion { row: marker, is_current: false };
+        let promoted = preceding.as_ref().filter(|row| !row.packed.is_delete_marker());
+        // The marker can hold the fingerprints of older versions.
+        let mut value = related.newest_versions.get(1).cloned();
+        if let Some(row) = &preceding
+            && let Some(relocated) = marker.find_promoted_bytes(row)?
+        {
+            value = Some(replace_relocated_bytes(row.value, &relocated)?);
+        }
+        self.apply_key_change(
+            evaluation,
+            KeyChange::DeleteVersion { before, promoted, preceding: preceding.as_ref() },
+        )?;
+        let (record, newest_marker) = if promoted.is_some() { (value, None) } else { (None, value) };
+        let related = RelatedRows {
+            newest_versions: Vec::from_iter(newest_marker),
+            removals: related.removals,
+            ..RelatedRows::default()
+        };
+        self.import_version(
+            &Evaluation { record: decode_row(record.as_ref())?, ..*evaluation },
+            &related,
+            import,
+        )
     }
 
     /// Whether this cluster may have deleted the version of `import`, or collected bytes of it.

@@ -10,6 +10,7 @@ use zonemeta_storage::StorageResult;
 use crate::extents::exclude_retained;
 use crate::machine::ObjectMachine;
 use crate::record_row::{RecordRow, StoredDigest, encode_record, replace_relocated_bytes};
+use crate::relocated_bytes::RelocatedBytes;
 use crate::rows::{self, RECORD_FAMILY};
 use crate::write::Evaluation;
 
@@ -39,6 +40,14 @@ pub(crate) struct NewVersion<'a> {
 impl NewVersion<'_> {
     fn encode_row(&self) -> Bytes {
         encode_record(self.uuid, self.digest, &self.stamp, self.content)
+    }
+
+    fn encode_extended_row(&self, relocated: Option<RelocatedBytes>) -> StorageResult<Bytes> {
+        let value = self.encode_row();
+        match relocated {
+            Some(relocated) => replace_relocated_bytes(&value, &relocated),
+            None => Ok(value),
+        }
     }
 
     fn get_locations(&self) -> &[Location] {
@@ -84,13 +93,10 @@ impl ObjectMachine {
         let position = evaluation.position;
         match change {
             KeyChange::Put { before, after } => {
-                let mut value = after.encode_row();
-                if let Some(before) = before
-                    && let Some(relocated) = before.find_inherited_bytes(after.get_locations())?
-                {
-                    value = replace_relocated_bytes(&value, &relocated)?;
-                }
-                self.write_record_row(position, Some(value));
+                let inherited =
+                    before.map_or(Ok(None), |row| row.find_inherited_bytes(after.get_locations()))?;
+                let relocated = RelocatedBytes::merge_bytes(inherited, evaluation.decode_imported_bytes());
+                self.write_record_row(position, Some(after.encode_extended_row(relocated)?));
                 self.supersede_record(evaluation, before, after.get_locations())
             }
             KeyChange::Delete { before, marker } => {
@@ -98,7 +104,8 @@ impl ObjectMachine {
                     self.write_record_row(position, None);
                 }
                 if let Some(marker) = marker {
-                    self.write_history_row(position, marker.stamp.version, Some(&marker.encode_row()));
+                    let value = marker.encode_extended_row(evaluation.decode_imported_bytes())?;
+                    self.write_history_row(position, marker.stamp.version, Some(&value));
                 }
                 self.supersede_record(evaluation, before, &[])
             }
@@ -123,7 +130,8 @@ impl ObjectMachine {
                 self.revise_version(evaluation, before, after, marker)
             }
             KeyChange::ImportNoncurrent { after } => {
-                self.write_history_row(position, after.stamp.version, Some(&after.encode_row()));
+                let value = after.encode_extended_row(evaluation.decode_imported_bytes())?;
+                self.write_history_row(position, after.stamp.version, Some(&value));
                 Ok(Vec::new())
             }
             KeyChange::PutPart { upload_id, before, after } => {
@@ -150,20 +158,21 @@ impl ObjectMachine {
         marker: Option<&RecordRow<'_>>,
     ) -> StorageResult<Vec<Location>> {
         let released = list_released(before.row, after.get_locations())?;
-        let mut relocated = before.row.decode_relocated_bytes()?;
+        let mut added = evaluation.decode_imported_bytes();
         if !released.is_empty() && Feature::SafeEdits.is_enabled(evaluation.context.cluster_version) {
-            relocated = Some(relocated.unwrap_or_default().add_locations(&released));
-            if let Some(row) = evaluation.record.as_ref().or(marker).filter(|_| !before.is_current) {
-                let relocated = row.decode_relocated_bytes()?.unwrap_or_default().add_locations(&released);
-                let value = replace_relocated_bytes(row.value, &relocated)?;
-                let newest = StoredVersion { row, is_current: evaluation.record.is_some() };
-                self.replace_version(evaluation.position, newest, Some(value));
-            }
+            added =
+                RelocatedBytes::merge_bytes(added, Some(RelocatedBytes::default().add_locations(&released)));
         }
-        let mut value = after.encode_row();
-        if let Some(relocated) = &relocated {
-            value = replace_relocated_bytes(&value, relocated)?;
+        if let Some(row) =
+            evaluation.record.as_ref().or(marker).filter(|_| !before.is_current && added.is_some())
+            && let Some(relocated) = RelocatedBytes::merge_bytes(row.decode_relocated_bytes()?, added.clone())
+        {
+            let value = replace_relocated_bytes(row.value, &relocated)?;
+            let newest = StoredVersion { row, is_current: evaluation.record.is_some() };
+            self.replace_version(evaluation.position, newest, Some(value));
         }
+        let value = after
+            .encode_extended_row(RelocatedBytes::merge_bytes(before.row.decode_relocated_bytes()?, added))?;
         self.replace_version(evaluation.position, before, Some(value));
         Ok(released)
     }

@@ -84,5 +84,6 @@ pub use machine::{ObjectMachine, ObjectSettings};
 pub use machine_state::{build_state_without_rows, recover_machine_state};
 pub use memory::RequestMemory;
 pub use record_row::RecordRow;
+pub use relocated_bytes::RelocatedBytes;
 pub use tombstones::is_tombstone_key;
 pub use version_reads::decode_version_row;

@@ -152,8 +152,8 @@ impl Lookup {
     fn read_all_rows(&mut self, reader: &dyn RowReader, memory: &RequestMemory) -> StorageResult<()> {
         self.read_rows(|key| reader.get(key).map(CachedRead::Ready))?;
         if let Some(write) = self.request.find_related_write() {
-            let has_record = self.rows.record.value.is_some();
-            let related = RelatedRows::read_rows(reader, &self.request.position, write, has_record)?;
+            let record = self.rows.record.value.as_ref();
+            let related = RelatedRows::read_rows(reader, &self.request.position, write, record)?;
             self.rows.related = Some(Box::new(related));
         }
         self.reservation = memory.reserve_bytes(MemoryClass::ReadResults, self.rows.estimate_size_bytes());

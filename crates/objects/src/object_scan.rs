@@ -11,11 +11,11 @@ use bytes::Bytes;
 use zonemeta_protocol::limits::MAX_SCAN_CONTENT_BYTES;
 use zonemeta_protocol::{
     BulkPage, BulkRow, Location, ObjectFilter, PackedRecord, Position, PositionRange, RowContent,
-    STRIPE_PREFIX_BYTES,
+    STRIPE_PREFIX_BYTES, prepend_relocated_bytes, split_relocated_bytes,
 };
 use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageError, StorageResult};
 
-use crate::record_row::slice_record;
+use crate::record_row::{RecordRow, slice_record};
 use crate::rows::{self, GARBAGE_FAMILY, PART_FAMILY, RECORD_FAMILY, VERSION_FAMILY};
 use crate::version_reads::read_latest_row;
 
@@ -80,6 +80,7 @@ impl PageSize {
 struct ObjectScan<'a> {
     reader: &'a dyn RowReader,
     volume_ids: &'a [u64],
+    includes_relocated_bytes: bool,
     max_rows: usize,
     start: &'a [u8],
     /// Each family lowers it to the bound that it has reached.
@@ -96,8 +97,16 @@ pub(crate) fn read_object_page(
     max_rows: usize,
 ) -> StorageResult<BulkPage> {
     let (volume_ids, start, end) = (&filter.volume_ids[..], &range.start.0[..], range.end.0.to_vec());
-    let mut scan =
-        ObjectScan { reader, volume_ids, max_rows, start, end, rows: Vec::new(), scanned_count: 0 };
+    let mut scan = ObjectScan {
+        reader,
+        volume_ids,
+        includes_relocated_bytes: filter.includes_relocated_bytes,
+        max_rows,
+        start,
+        end,
+        rows: Vec::new(),
+        scanned_count: 0,
+    };
     // The family that is usually densest comes first, so that few rows are read beyond the final `end`.
     scan.scan_family(RECORD_FAMILY, Section::Versions)?;
     scan.scan_family(VERSION_FAMILY, Section::Versions)?;
@@ -175,7 +184,12 @@ impl ObjectScan<'_> {
                 if !is_selected {
                     return Ok(None);
                 }
-                let bytes = slice_record(Bytes::copy_from_slice(value))?;
+                let mut bytes = slice_record(Bytes::copy_from_slice(value))?;
+                if self.includes_relocated_bytes
+                    && let relocated_bytes @ [_, ..] = RecordRow::decode(value)?.relocated_bytes
+                {
+                    bytes = prepend_relocated_bytes(relocated_bytes, &bytes).into();
+                }
                 (
                     RowContent::Version { is_latest: suffix.is_empty(), record: bytes },
                     Some(record.stamp.version),
@@ -227,6 +241,7 @@ impl ObjectScan<'_> {
                     previous.position == position && matches!(previous.content, RowContent::Version { .. })
                 })
             {
+                let (_, record) = split_relocated_bytes(record)?;
                 *is_latest = &position.0[..] >= self.start
                     || read_latest_row(self.reader, &position)?.is_some_and(|row| row.starts_with(record));
             }

@@ -124,7 +124,7 @@ pub struct RecordRow<'a> {
     pub value: &'a [u8],
     pub packed: PackedRecord<'a>,
     /// Encoded [`RelocatedBytes`], or empty.
-    relocated_bytes: &'a [u8],
+    pub(crate) relocated_bytes: &'a [u8],
 }
 
 impl<'a> RecordRow<'a> {
@@ -189,7 +189,7 @@ impl<'a> RecordRow<'a> {
         let import = ImportedVersion {
             record,
             is_delete_marker: self.packed.is_delete_marker(),
-            restore_deleted: false,
+            ..ImportedVersion::default()
         };
         Ok(digest::hash_write(Condition::None, &Mutation::Import(import.into())) == self.compute_digest()?)
     }

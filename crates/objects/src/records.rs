@@ -40,7 +40,10 @@ impl ObjectMachine {
         let marker = evaluation.write.is_versioned.then(|| evaluation.build_version(stamp, None));
         self.replace_latest_version(evaluation, marker)?;
         if marker.is_none() {
-            self.record_key_deletion(evaluation.context, evaluation.position, stamp.version);
+            match evaluation.record.as_ref().filter(|_| !rows::is_request_uuid(evaluation.uuid)) {
+                Some(expired) => self.record_key_expiry(evaluation.context, evaluation.position, expired),
+                None => self.record_key_deletion(evaluation.context, evaluation.position, stamp.version),
+            }
         }
         Ok(self.record_outcome(evaluation, build_outcome(&stamp), Vec::new()))
     }

@@ -6,6 +6,7 @@ use zonemeta_protocol::limits::MAX_PART_COUNT;
 use zonemeta_protocol::{Condition, Mutation, Part, Position, Relocation, codec, estimate_location_bytes};
 use zonemeta_storage::{RowReader, StorageResult};
 
+use crate::conditions::has_later_outcome;
 use crate::imports::Removals;
 use crate::lookup::KeyWrite;
 use crate::record_row::decode_row;
@@ -26,6 +27,8 @@ pub(crate) struct RelatedRows {
     pub parts: Vec<Part>,
     /// Only for an import without `restore_deleted`.
     pub removals: Removals,
+    /// For [`Condition::IfUnchanged`]: whether an outcome shows a later write that the key's versions do not show.
+    pub has_later_outcome: bool,
 }
 
 impl RelatedRows {
@@ -34,7 +37,7 @@ impl RelatedRows {
         matches!(write.mutation, DeleteVersion { .. } | Relocate(_))
             || matches!(&write.mutation, Import(import) if write.is_versioned || !import.restore_deleted)
             || matches!(write.mutation, PutPart { .. } | CompleteUpload(_) | AbortUpload { .. })
-            || matches!(write.condition, Condition::IfLatestVersion(_))
+            || matches!(write.condition, Condition::IfLatestVersion(_) | Condition::IfUnchanged { .. })
     }
 
     pub fn estimate_size_bytes(&self) -> usize {
@@ -49,9 +52,9 @@ impl RelatedRows {
         reader: &dyn RowReader,
         position: &Position,
         write: &KeyWrite,
-        has_record: bool,
+        record: Option<&Bytes>,
     ) -> StorageResult<RelatedRows> {
-        let mut related = RelatedRows::default();
+        let (mut related, has_record) = (RelatedRows::default(), record.is_some());
         match &write.mutation {
             Mutation::DeleteVersion { version } if write.is_versioned => {
                 related.version = reader.get(&rows::encode_version_key(position, *version))?;
@@ -68,7 +71,7 @@ impl RelatedRows {
             Mutation::Import(import) if write.is_versioned => {
                 related.version = reader.get(&rows::encode_version_key(position, import.record.version))?;
                 related.newest_versions =
-                    rows::read_newest_versions(reader, position, usize::from(!has_record))?;
+                    rows::read_newest_versions(reader, position, 2 * usize::from(!has_record))?;
             }
             Mutation::PutPart { upload_id, part } => {
                 related.upload = read_upload(reader, position, *upload_id)?;
@@ -86,6 +89,21 @@ impl RelatedRows {
             && related.newest_versions.is_empty()
         {
             related.newest_versions = rows::read_newest_versions(reader, position, 1)?;
+        }
+        if let (
+            Condition::IfUnchanged { last_revision, copied_version, .. },
+            Mutation::Put(_) | Mutation::Delete,
+        ) = (write.condition, &write.mutation)
+        {
+            if write.is_versioned && copied_version > 0 {
+                related.version = reader.get(&rows::encode_version_key(position, copied_version))?;
+            }
+            if write.is_versioned && !has_record {
+                related.newest_versions = rows::read_newest_versions(reader, position, 1)?;
+            } else {
+                related.has_later_outcome =
+                    has_later_outcome(reader, position, decode_row(record)?, last_revision)?;
+            }
         }
         if let Mutation::Import(import) = &write.mutation
             && !import.restore_deleted

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 use zonemeta_protocol::limits::MAX_LOCATION_COUNT;
-use zonemeta_protocol::{Condition, Location};
+use zonemeta_protocol::{Condition, Error, Location, codec, validate_locations};
 use zonemeta_storage::StorageResult;
 
 use crate::extents::{ExtentSet, exclude_retained};
@@ -22,8 +22,8 @@ const MAX_INHERITED_COUNT: usize = 256;
 const BLOB_HASH_BYTES: usize = 6;
 
 /// Each variant describes a superset of what the previous one could, so the size limit never admits a put.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum RelocatedBytes {
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RelocatedBytes {
     /// The released locations, oldest first, with a hash in place of each blob ID.
     Fingerprints(Vec<Location>),
     /// Any bytes on these volumes.
@@ -44,6 +44,62 @@ fn hash_blob_id(location: &Location) -> Location {
 }
 
 impl RelocatedBytes {
+    /// Decodes [`zonemeta_protocol::ObjectVersion::relocated_bytes`], which can come from an edited file.
+    pub fn decode_field(bytes: &[u8]) -> Result<Option<RelocatedBytes>, Error> {
+        let describe_error = |reason: String| {
+            Error::invalid_argument(format!(
+                "relocated_bytes is malformed ({reason}); expected the exported value"
+            ))
+        };
+        let relocated = (!bytes.is_empty()).then(|| codec::decode::<RelocatedBytes>(bytes)).transpose();
+        let relocated = relocated.map_err(|error| describe_error(error.to_string()))?;
+        if let Some(Self::Fingerprints(fingerprints)) = &relocated {
+            validate_locations(fingerprints).map_err(|error| describe_error(error.message))?;
+        }
+        Ok(relocated.map(RelocatedBytes::limit_size))
+    }
+
+    /// Returns what a change of a version's locations from `before` to `after` releases.
+    pub fn from_relocation(before: &[Location], after: &[Location]) -> Option<RelocatedBytes> {
+        let mut released = before.to_vec();
+        exclude_retained(&mut released, after);
+        (!released.is_empty()).then(|| RelocatedBytes::default().add_locations(&released))
+    }
+
+    /// Returns their union.
+    pub fn merge_bytes(
+        older: Option<RelocatedBytes>,
+        newer: Option<RelocatedBytes>,
+    ) -> Option<RelocatedBytes> {
+        use RelocatedBytes::{Fingerprints, Unknown, Volumes};
+        let Some(newer) = newer else { return older };
+        Some(match (older.unwrap_or_default(), newer) {
+            (Unknown, _) | (_, Unknown) => Unknown,
+            (Fingerprints(older), Fingerprints(mut newer)) => {
+                let inherited = BTreeSet::from_iter(&older);
+                newer.retain(|fingerprint| !inherited.contains(fingerprint));
+                Fingerprints([older, newer].concat()).limit_size()
+            }
+            (Volumes(older), Volumes(newer)) => Volumes(&older | &newer).limit_size(),
+            (volumes, Fingerprints(fingerprints)) | (Fingerprints(fingerprints), volumes) => {
+                volumes.add_locations(&fingerprints)
+            }
+        })
+    }
+
+    /// Returns the part that passes from a record with the locations `before` to its successor with `after`.
+    pub fn select_inherited(self, before: &[Location], after: &[Location]) -> Option<RelocatedBytes> {
+        let extents = ExtentSet::from_iter(before);
+        match self {
+            _ if after.iter().any(|location| extents.overlaps_location(location)) => Some(self),
+            RelocatedBytes::Fingerprints(mut fingerprints) => {
+                fingerprints.drain(..fingerprints.len().saturating_sub(MAX_INHERITED_COUNT));
+                Some(RelocatedBytes::Fingerprints(fingerprints))
+            }
+            RelocatedBytes::Volumes(_) | RelocatedBytes::Unknown => None,
+        }
+    }
+
     pub fn add_locations(mut self, released: &[Location]) -> RelocatedBytes {
         match &mut self {
             Self::Fingerprints(fingerprints) => fingerprints.extend(released.iter().map(hash_blob_id)),
@@ -83,7 +139,7 @@ impl RecordRow<'_> {
                 added.iter().any(|location| extents.overlaps_location(&hash_blob_id(location)))
             }
             // The other variants also cover new bytes, which a caller who has read this revision may write.
-            _ if matches!(condition, Condition::IfRevision { .. }) => false,
+            _ if matches!(condition, Condition::IfRevision { .. } | Condition::IfUnchanged { .. }) => false,
             RelocatedBytes::Volumes(volume_ids) => {
                 added.iter().any(|location| volume_ids.contains(&location.volume_id))
             }
@@ -97,15 +153,7 @@ impl RecordRow<'_> {
         locations: &[Location],
     ) -> StorageResult<Option<RelocatedBytes>> {
         let Some(relocated) = self.decode_relocated_bytes()? else { return Ok(None) };
-        let extents = ExtentSet::from_iter(&self.packed.decode_locations()?);
-        Ok(match relocated {
-            _ if locations.iter().any(|location| extents.overlaps_location(location)) => Some(relocated),
-            RelocatedBytes::Fingerprints(mut fingerprints) => {
-                fingerprints.drain(..fingerprints.len().saturating_sub(MAX_INHERITED_COUNT));
-                Some(RelocatedBytes::Fingerprints(fingerprints))
-            }
-            RelocatedBytes::Volumes(_) | RelocatedBytes::Unknown => None,
-        })
+        Ok(relocated.select_inherited(&self.packed.decode_locations()?, locations))
     }
 
     /// Returns what the older version `promoted` must keep once it replaces this deleted one, or `None` for no change.
@@ -113,19 +161,7 @@ impl RecordRow<'_> {
         &self,
         promoted: &RecordRow<'_>,
     ) -> StorageResult<Option<RelocatedBytes>> {
-        use RelocatedBytes::{Fingerprints, Unknown, Volumes};
         let Some(relocated) = self.decode_relocated_bytes()? else { return Ok(None) };
-        Ok(Some(match (promoted.decode_relocated_bytes()?.unwrap_or_default(), relocated) {
-            (Unknown, _) | (_, Unknown) => Unknown,
-            (Fingerprints(older), Fingerprints(mut newer)) => {
-                let inherited = BTreeSet::from_iter(&older);
-                newer.retain(|fingerprint| !inherited.contains(fingerprint));
-                Fingerprints([older, newer].concat()).limit_size()
-            }
-            (Volumes(older), Volumes(newer)) => Volumes(&older | &newer).limit_size(),
-            (volumes, Fingerprints(fingerprints)) | (Fingerprints(fingerprints), volumes) => {
-                volumes.add_locations(&fingerprints)
-            }
-        }))
+        Ok(RelocatedBytes::merge_bytes(promoted.decode_relocated_bytes()?, Some(relocated)))
     }
 }

@@ -43,6 +43,9 @@ struct StartedHold {
     /// For a backup hold: the log keeps the changes from this stamp on.
     #[serde(default)]
     log_start: Option<CommitStamp>,
+    /// See [`zonemeta_protocol::ShardHold::last_bucket_id`].
+    #[serde(default, with = "codec::tagged_only", skip_serializing_if = "Option::is_none")]
+    last_bucket_id: Option<BucketId>,
 }
 
 impl StoredPolicy {
@@ -77,7 +80,9 @@ impl StoredPolicy {
     ) -> StoredPolicy {
         let holds = BTreeMap::from_iter(policy.holds.into_iter().map(|hold| (hold.hold_id, hold)));
         let removed_holds = self.holds.iter().filter(|(hold_id, _)| !holds.contains_key(hold_id));
-        let ended_backups = removed_holds.clone().filter(|(_, hold)| hold.log_start.is_some());
+        let ended_backups = removed_holds
+            .clone()
+            .filter(|(_, hold)| hold.log_start.is_some() || hold.last_bucket_id.is_some());
         let ended_start_ms = ended_backups.map(|(_, hold)| hold.start_ms).chain(self.ended_start_ms).min();
         let complete_log_start = holds
             .values()
@@ -97,7 +102,10 @@ impl StoredPolicy {
                 _ if shard_era != self.shard_era => CommitStamp::default(),
                 started => started.and_then(|started| started.log_start).unwrap_or(stamp),
             });
-            (hold_id, StartedHold { scope: hold.scope, start_ms, log_start })
+            (
+                hold_id,
+                StartedHold { scope: hold.scope, start_ms, log_start, last_bucket_id: hold.last_bucket_id },
+            )
         });
         StoredPolicy {
             shard_era,
@@ -140,6 +148,25 @@ impl ObjectMachine {
         hold_id: u64,
     ) -> Option<CommitStamp> {
         self.policy.value.holds.get(&hold_id)?.log_start.filter(|_| !self.needs_policy(context))
+    }
+
+    pub(crate) fn has_hold(&self, context: &MachineContext<'_>, hold_id: u64) -> bool {
+        self.policy.value.holds.contains_key(&hold_id) && !self.needs_policy(context)
+    }
+
+    /// Whether a restore can still put the garbage of an earlier bucket of its name into `bucket_id`. The shards of that
+    /// bucket can have ended the restore's hold before this one.
+    pub(crate) fn may_restore_earlier_garbage(
+        &self,
+        context: &MachineContext<'_>,
+        bucket_id: BucketId,
+    ) -> bool {
+        let is_earlier = |hold: &StartedHold| {
+            hold.start_ms < u64::MAX && hold.last_bucket_id.is_some_and(|last_id| last_id < bucket_id)
+        };
+        self.needs_policy(context)
+            || self.find_unapplied_end().is_some()
+            || self.policy.value.holds.values().any(is_earlier)
     }
 
     pub(crate) fn list_hold_starts(&self) -> Vec<(HoldScope, u64)> {

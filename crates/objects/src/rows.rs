@@ -72,6 +72,11 @@ pub(crate) fn derive_garbage_uuid(uuid: Uuid) -> Uuid {
     Uuid::from_u128(uuid.as_u128() ^ UUID_VERSION_MASK)
 }
 
+/// Returns the version that a lifecycle rule has expired with the write `uuid`, or `None` for any other write.
+pub(crate) fn find_expired_version(uuid: Uuid) -> Option<u64> {
+    (!is_request_uuid(uuid)).then(|| uuid.as_u64_pair().1 & zonemeta_protocol::limits::MAX_INTEGER)
+}
+
 pub(crate) fn is_request_uuid(uuid: Uuid) -> bool {
     uuid.get_version_num() == 7
 }

@@ -113,8 +113,12 @@ impl ObjectMachine {
         position: Position,
         mut query: KeyQuery,
     ) {
-        let age_filter = matches!(query, KeyQuery::FilterGarbage { .. })
-            .then(|| self.build_age_filter(context, &position));
+        let is_filter = matches!(query, KeyQuery::FilterGarbage { .. });
+        if is_filter && self.may_restore_earlier_garbage(context, crate::validation::get_bucket_id(&position))
+        {
+            return context.effects.responses.push((reply_id, Ok(Reply::Done)));
+        }
+        let age_filter = is_filter.then(|| self.build_age_filter(context, &position));
         start_snapshot_read(
             context,
             reply_id,

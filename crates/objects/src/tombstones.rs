@@ -10,6 +10,7 @@ use zonemeta_replication::MachineContext;
 use zonemeta_storage::{RowReader, StorageResult};
 
 use crate::machine::ObjectMachine;
+use crate::record_row::RecordRow;
 use crate::rows::{self, OUTCOME_FAMILY, StoredOutcome};
 use crate::tombstone_retention::Retention;
 
@@ -20,7 +21,8 @@ const MAX_FINGERPRINT_COUNT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ImportTombstone {
-    /// The latest delete of the key in an unversioned bucket, with the version that it returned.
+    /// The latest delete of the key in an unversioned bucket, with the version that it returned. After an expiry, the
+    /// version and the time of what has expired.
     Key { version: u64, deleted_at: Timestamp },
     /// A delete has named this version, which need not have existed.
     Version(u64),
@@ -66,6 +68,23 @@ impl ObjectMachine {
             0,
             ImportTombstone::Key { version, deleted_at: context.get_timestamp() },
         );
+    }
+
+    /// For a record or a delete marker that a lifecycle rule removes. It still supersedes the older versions, and no others.
+    pub(crate) fn record_key_expiry(
+        &mut self,
+        context: &MachineContext<'_>,
+        position: &Position,
+        row: &RecordRow<'_>,
+    ) {
+        let tombstone = match rows::find_expired_version(row.uuid) {
+            Some(version) => ImportTombstone::Key { version, deleted_at: Timestamp(0) },
+            None => ImportTombstone::Key {
+                version: row.packed.stamp.version,
+                deleted_at: row.packed.stamp.modified_at,
+            },
+        };
+        self.write_tombstone(context, position, 0, tombstone);
     }
 
     pub(crate) fn record_version_deletion(

@@ -78,7 +78,7 @@ pub(crate) fn validate_import(write: &KeyWrite) -> Result<(), Error> {
     if import.is_delete_marker && !write.is_versioned {
         return Err(Error::invalid_argument("is_delete_marker is true; expected a bucket with versioning"));
     }
-    Ok(())
+    crate::RelocatedBytes::decode_field(&import.relocated_bytes).map(drop)
 }
 
 fn validate_uuid(uuid: Uuid) -> Result<(), Error> {

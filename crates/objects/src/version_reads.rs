@@ -150,5 +150,6 @@ fn decode_version(key: String, value: &[u8], include_content: bool) -> StorageRe
         is_delete_marker: row.packed.is_delete_marker(),
         has_content: include_content,
         record: Record { version, revision, modified_at, content },
+        relocated_bytes: Bytes::copy_from_slice(if include_content { row.relocated_bytes } else { &[] }),
     })
 }

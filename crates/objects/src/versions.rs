@@ -40,6 +40,9 @@ impl ObjectMachine {
                 preceding: preceding.as_ref(),
             };
             released = self.apply_key_change(evaluation, change)?;
+            if before.row.packed.is_delete_marker() && !crate::rows::is_request_uuid(evaluation.uuid) {
+                self.record_key_expiry(evaluation.context, position, before.row);
+            }
         }
         self.record_version_deletion(evaluation.context, position, version);
         let version = self.assign_version(evaluation);

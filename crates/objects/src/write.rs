@@ -76,6 +76,16 @@ impl ObjectMachine {
             }
             None => rows.outcome,
         };
+        if let Some(sequence) = self.find_restore_expiry(request)
+            && !recorded.is_some_and(|recorded| {
+                matches!(
+                    recorded.value.outcome,
+                    WriteOutcome::Committed { .. } | WriteOutcome::MarkerDeleted { .. }
+                )
+            })
+        {
+            return Ok(Sequenced { value: Ok(WriteOutcome::Expired), sequence });
+        }
         let is_early_lookup = request.get_write().is_none() && !context.median_clock.has_reached_id(uuid);
         if let Some(recorded) = recorded {
             if is_early_lookup
@@ -137,16 +147,16 @@ impl ObjectMachine {
         if !lacks_upload && !evaluation.is_condition_met(rows.related.as_deref())? {
             return Ok(self.record_failed_condition(evaluation));
         }
-        if evaluation
-            .write
-            .hold_id
-            .is_some_and(|hold_id| self.find_backup_start(evaluation.context, hold_id).is_none())
-        {
+        if evaluation.write.hold_id.is_some_and(|hold_id| !self.has_hold(evaluation.context, hold_id)) {
             return Ok(self.record_failure(evaluation, WriteFailure::HoldEnded));
+        } else if evaluation.is_written_since(rows.related.as_deref())? {
+            return Ok(self.record_failure(evaluation, WriteFailure::WrittenSince));
         }
         match mutation {
             Mutation::Restore { .. } => unreachable!("dispatch_request converts it into a put"),
-            Mutation::Put(content) if evaluation.may_undo_relocation(&content.locations)? => {
+            Mutation::Put(content)
+                if evaluation.may_put_undo_relocation(&content.locations, rows.related.as_deref())? =>
+            {
                 Ok(self.record_failed_condition(evaluation))
             }
             Mutation::Put(content) => self.put_record(evaluation, content),
@@ -166,6 +176,17 @@ impl ObjectMachine {
             }
             Mutation::AbortUpload { .. } => self.abort_upload(evaluation, get_related()),
         }
+    }
+
+    /// Returns the proposal that has stored [`zonemeta_protocol::BucketDescriptor::restored_at`], if `request` is earlier.
+    /// An import needs no outcome to take effect only once.
+    #[inline]
+    fn find_restore_expiry(&self, request: &KeyRequest) -> Option<Sequence> {
+        let bucket_id = get_bucket_id(&request.position);
+        let restored_at = self.buckets.find_descriptor(bucket_id)?.restored_at?;
+        (get_uuid_time_ms(request.uuid) < restored_at.0
+            && !request.get_write().is_some_and(|write| matches!(write.mutation, Mutation::Import(_))))
+        .then(|| self.buckets.get_change_sequence(bucket_id))
     }
 
     /// Waits until a horizon above `uuid` is committed. Otherwise the next leader could accept the ID.
@@ -254,7 +275,10 @@ fn answer_duplicate(uuid: Uuid, digest: Option<RequestDigest>, recorded: Sequenc
         }
         // A lookup needs no cause, and a client of version 6 cannot decode these.
         None if let WriteOutcome::Failed(
-            WriteFailure::NoSuchKey | WriteFailure::MetadataTooLarge | WriteFailure::HoldEnded,
+            WriteFailure::NoSuchKey
+            | WriteFailure::MetadataTooLarge
+            | WriteFailure::HoldEnded
+            | WriteFailure::WrittenSince,
         ) = recorded.value.outcome =>
         {
             Ok(WriteOutcome::PreconditionFailed)

@@ -37,7 +37,11 @@ fn run_scan(
 }
 
 fn select_volumes(volume_ids: &[u64]) -> BulkScanKind {
-    BulkScanKind::Objects(ObjectFilter { volume_ids: volume_ids.to_vec(), sealed_at: None })
+    BulkScanKind::Objects(ObjectFilter {
+        volume_ids: volume_ids.to_vec(),
+        sealed_at: None,
+        ..Default::default()
+    })
 }
 
 fn write_versioned(shard: &mut Shard, key: &str, mutation: Mutation) -> u64 {
@@ -128,8 +132,11 @@ fn report_a_key_whose_reference_moves_between_a_part_and_a_record() {
 fn find_young_garbage_only_after_the_request_ids_have_expired() {
     let mut shard = Shard::new();
     shard.put_object("key", &[build_location(9)]);
-    let kind =
-        BulkScanKind::Objects(ObjectFilter { volume_ids: vec![9], sealed_at: Some(Timestamp(START_MS)) });
+    let kind = BulkScanKind::Objects(ObjectFilter {
+        volume_ids: vec![9],
+        sealed_at: Some(Timestamp(START_MS)),
+        ..Default::default()
+    });
     let scan = build_scan(&Position::from_slot(0), &kind, 1);
     assert_invalid(shard.execute_request(scan.clone()), "Repeat the request in 3601 s");
     shard.advance_time(RETENTION_MS + 1);

@@ -17,6 +17,7 @@ fn turn_on_feed(shard: &mut Shard) {
 
 fn set_backup_hold(shard: &mut Shard, version: u64, hold_id: Option<u64>) {
     let holds = hold_id.map(|hold_id| ShardHold {
+        last_bucket_id: None,
         hold_id,
         scope: HoldScope::ALL,
         is_recovery: false,

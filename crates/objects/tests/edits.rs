@@ -66,7 +66,8 @@ impl TestKey {
     }
 
     fn import_record(&mut self, record: Record) {
-        let import = ImportedVersion { record, is_delete_marker: false, restore_deleted: true };
+        let import =
+            ImportedVersion { record, is_delete_marker: false, restore_deleted: true, ..Default::default() };
         assert!(self.try_write(Condition::None, Mutation::Import(import.into())));
     }
 
@@ -355,4 +356,18 @@ fn import_a_relocation_that_follows_a_metadata_update() {
     source.relocate_record(&build_locations([2]));
     target.import_record(source.get_record());
     assert_eq!(target.get_record(), source.get_record());
+}
+
+#[test]
+fn reject_an_import_with_malformed_fingerprints() {
+    let mut key = TestKey::new(false, &[]);
+    let import = ImportedVersion {
+        record: key.get_record(),
+        relocated_bytes: vec![0, 9].into(),
+        ..Default::default()
+    };
+    assert_invalid(
+        key.execute_write(Condition::None, Mutation::Import(import.into())),
+        "relocated_bytes is malformed",
+    );
 }

@@ -63,7 +63,7 @@ struct Simulation {
 fn is_condition_met(condition: Condition, state: KeyState) -> bool {
     match condition {
         Condition::None => true,
-        Condition::IfRevision { .. } | Condition::IfLatestVersion(_) => {
+        Condition::IfRevision { .. } | Condition::IfLatestVersion(_) | Condition::IfUnchanged { .. } => {
             unreachable!("the test does not generate it")
         }
         Condition::IfAbsent => state.is_none(),

@@ -219,7 +219,7 @@ fn restore_a_version_whose_bytes_may_be_collected_only_on_request() {
         shard.put_object("key", &[build_location(1)]);
         let record = shard.get_record("key").unwrap();
         let import_record = |shard: &mut Shard, record: &Record, restore_deleted| {
-            let import = ImportedVersion { record: record.clone(), is_delete_marker: false, restore_deleted };
+            let import = ImportedVersion { record: record.clone(), restore_deleted, ..Default::default() };
             execute_mutation(shard, "key", is_versioned, Mutation::Import(import.into()))
         };
         let (uuid, mutation) = (shard.generate_uuid(), Mutation::DeleteVersion { version: record.version });
@@ -260,7 +260,8 @@ fn refuse_a_version_that_may_have_been_collected_before_the_upgrade() {
     let mut import_version = |key, version, created_at_ms: u64, restore_deleted| {
         let content = ObjectContent { locations: vec![build_location(1)], ..ObjectContent::default() };
         let record = Record { version, revision: version, modified_at: Timestamp(START_MS), content };
-        let import = ImportedVersion { record, is_delete_marker: false, restore_deleted }.into();
+        let import =
+            ImportedVersion { record, is_delete_marker: false, restore_deleted, ..Default::default() }.into();
         let mut request = build_write(key, shard.generate_uuid(), Condition::None, Mutation::Import(import));
         if let ShardRequest::Write(write) = &mut request {
             write.bucket_created_at_s = (created_at_ms / 1000) as u32;

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketLayout, BucketSettings, ERA_SHIFT, Position};
+use crate::{BucketLayout, BucketSettings, ERA_SHIFT, Position, Timestamp};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum BucketState {
@@ -56,6 +56,10 @@ pub struct BucketDescriptor {
     pub feed_start: crate::FeedStart,
     /// Of the bucket's layout. Each shard sets it with the first quota, and it is 0 until then.
     pub stripe_count: u16,
+    /// An earlier request ID is expired unless it has committed here, because the source of an import or a restore may have
+    /// committed it.
+    #[serde(with = "crate::codec::tagged_only", skip_serializing_if = "Option::is_none")]
+    pub restored_at: Option<Timestamp>,
 }
 
 impl BucketDescriptor {
@@ -70,6 +74,7 @@ impl BucketDescriptor {
         self.settings.merge_settings(&other.settings);
         self.feed_start = self.feed_start.max(other.feed_start);
         self.stripe_count = self.stripe_count.max(other.stripe_count);
+        self.restored_at = self.restored_at.max(other.restored_at);
     }
 }
 

@@ -26,6 +26,8 @@ pub enum BulkScanKind {
     Garbage { min_age_ms: Option<u64> },
     /// Returns `UsagePage`, and ignores `max_rows`. `range.start` must be a boundary.
     Usage,
+    /// Returns no rows, and reaches the end of the shard. Requires [`crate::Feature::SafeRestores`].
+    Watermark,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +37,10 @@ pub struct ObjectFilter {
     pub volume_ids: Vec<u64>,
     /// Adds all unacknowledged garbage. The shard refuses the scan until the request IDs up to this time have expired.
     pub sealed_at: Option<Timestamp>,
+    /// For a backup or an export. With [`crate::Feature::SafeRestores`], a record can then be one of
+    /// [`crate::prepend_relocated_bytes`].
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub includes_relocated_bytes: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +56,9 @@ pub struct BulkPage {
     /// For objects: above the stamp of every change that `rows` reflect, and of the start of every hold.
     #[serde(default)]
     pub stamp: CommitStamp,
+    /// For a watermark: the highest revision that the shard has assigned, once it is in a recovery epoch.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub last_revision: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

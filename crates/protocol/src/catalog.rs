@@ -40,6 +40,9 @@ pub struct BucketOptions {
     pub lifecycle_rules: LifecycleRules,
     #[serde(default, with = "codec::tagged_only")]
     pub quota: Quota,
+    /// Expires the request IDs from before the creation, because the source of a restore or an import may have committed them.
+    #[serde(default, with = "codec::tagged_only", skip_serializing_if = "std::ops::Not::not")]
+    pub is_restored: bool,
 }
 
 impl BucketOptions {

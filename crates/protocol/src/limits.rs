@@ -20,6 +20,8 @@ pub const MAX_IMPORTED_COUNTER: u64 = 1 << 44;
 pub const MAX_VERSION_FLOOR: u64 = 1 << 52;
 /// An import creates a bucket above the versions of its source, so it may exceed [`MAX_VERSION_FLOOR`].
 pub const MAX_RESTORED_VERSION_FLOOR: u64 = (1 << 53) - (1 << 46);
+/// Of the encoded fingerprints of one version: 10,000 locations of up to 39 bytes.
+pub const MAX_RELOCATED_BYTES: usize = 400_000;
 /// The lowest `version_floor` in an export.
 pub const MIN_RESTORED_VERSION_FLOOR: u64 = 1 << 45;
 /// A deleted bucket that may have imported locations counts as having reached this version.

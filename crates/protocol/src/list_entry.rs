@@ -34,6 +34,9 @@ pub struct ObjectVersion {
     /// Whether `record` includes its locations and metadata.
     pub has_content: bool,
     pub record: Record,
+    /// With `has_content`: the encoded fingerprints of the bytes that relocations have released from the key, or empty.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub relocated_bytes: bytes::Bytes,
 }
 
 /// A multipart upload that is neither completed nor aborted.
@@ -125,7 +128,9 @@ impl ListEntry {
     pub fn estimate_content_bytes(&self) -> usize {
         match self {
             ListEntry::Object(_) | ListEntry::CommonPrefix(_) => 0,
-            ListEntry::Version(version) => version.record.content.estimate_size_bytes(),
+            ListEntry::Version(version) => {
+                version.record.content.estimate_size_bytes() + version.relocated_bytes.len()
+            }
             ListEntry::Upload(upload) => crate::record::estimate_metadata_bytes(&upload.metadata),
             ListEntry::Garbage { locations, .. } => estimate_location_bytes(locations),
         }

@@ -28,6 +28,14 @@ pub enum Condition {
     },
     /// Like `IfVersion`, but the key's newest version can also be a delete marker.
     IfLatestVersion(u64),
+    /// For a restore in the source. `revision` is that of the current record, or 0 for none. Fails with
+    /// [`WriteFailure::WrittenSince`] if a write other than a relocation has had a revision above `last_revision`. A put may name the
+    /// bytes that the key's version `copied_version` references, even if the relocation of another version has released them.
+    IfUnchanged {
+        revision: u64,
+        last_revision: u64,
+        copied_version: u64,
+    },
 }
 
 /// A condition as the HTTP API and the command line state it.
@@ -71,6 +79,9 @@ impl fmt::Display for Condition {
                 write!(formatter, "if_version is {version} and if_revision is {revision}")
             }
             Condition::IfLatestVersion(version) => write!(formatter, "if_latest_version is {version}"),
+            Condition::IfUnchanged { revision, .. } => {
+                write!(formatter, "the expected revision is {revision}")
+            }
         }
     }
 }
@@ -85,6 +96,9 @@ impl Condition {
                 validate_integer("if_revision", revision)
             }
             Condition::IfLatestVersion(version) => validate_integer("if_latest_version", version),
+            Condition::IfUnchanged { revision, copied_version, .. } => {
+                validate_integer("revision", revision).and(validate_integer("copied_version", copied_version))
+            }
         }
     }
 }
@@ -99,6 +113,9 @@ pub fn check_write_version(
     let subject = match condition {
         Condition::IfRevision { .. } if version_6::has_mutation(mutation) => "if_revision",
         Condition::IfLatestVersion(_) => "if_latest_version",
+        Condition::IfUnchanged { .. } => {
+            return Feature::SafeRestores.check_enabled(cluster_version, "a restore's condition");
+        }
         _ if version_6::has_mutation(mutation) => return Ok(()),
         _ => mutation.get_name(),
     };
@@ -133,7 +150,7 @@ pub enum Mutation {
     },
     /// The request digest covers the encoding, so a later field must be omitted at its default.
     UpdateMetadata(Tagged<MetadataUpdate>),
-    /// A put that fails with [`WriteFailure::HoldEnded`] unless the shard still has this backup hold.
+    /// A put that fails with [`WriteFailure::HoldEnded`] unless the shard still has this hold.
     Restore {
         hold_id: u64,
         content: Box<ObjectContent>,
@@ -192,7 +209,7 @@ define_mutation_table! {
         update.estimate_size_bytes(), update.validate();
     // An import chooses its version, and raises a counter that other buckets share.
     Import(import) => "import_object", Administer, Imported,
-        import.record.content.estimate_size_bytes(), import.validate();
+        import.record.content.estimate_size_bytes() + import.relocated_bytes.len(), import.validate();
     CreateUpload { metadata } => "create_upload", Write, UploadWritten,
         estimate_metadata_bytes(metadata), validate_metadata(metadata);
     PutPart { upload_id, part } => "put_part", Write, UploadWritten, estimate_location_bytes(&part.locations),
@@ -228,6 +245,8 @@ pub enum WriteFailure {
     MetadataTooLarge,
     /// The hold of a [`Mutation::Restore`] has expired or was released.
     HoldEnded,
+    /// See [`Condition::IfUnchanged`].
+    WrittenSince,
 }
 
 /// Explains [`WriteFailure::MayBeCollected`] for a key that was never deleted.
@@ -254,6 +273,9 @@ impl WriteFailure {
                     "the backup's garbage hold has ended, so the bytes of key {key:?} may have been collected"
                 ),
             ),
+            WriteFailure::WrittenSince => {
+                (ErrorCode::PreconditionFailed, format!("key {key:?} was written during the restore"))
+            }
             WriteFailure::NotImported => {
                 (ErrorCode::PreconditionFailed, format!("key {key:?} has this version or a newer write"))
             }

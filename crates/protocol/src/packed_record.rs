@@ -142,6 +142,17 @@ pub fn pack_record(stamp: &RecordStamp, content: Option<&ObjectContent>, output:
     output.extend_from_slice(&values);
 }
 
+/// Returns `record` after a zero, which no packed record starts with, and [`crate::ObjectVersion::relocated_bytes`].
+pub fn prepend_relocated_bytes(relocated_bytes: &[u8], record: &[u8]) -> Vec<u8> {
+    [&codec::encode(&(0u8, relocated_bytes.len())), relocated_bytes, record].concat()
+}
+
+/// Inverts [`prepend_relocated_bytes`]. For a plain packed record, the first result is empty.
+#[inline]
+pub fn split_relocated_bytes(bytes: &[u8]) -> Result<(&[u8], &[u8]), DecodeError> {
+    bytes.strip_prefix(&[0]).map_or(Ok((&[], bytes)), codec::decode_prefix)
+}
+
 /// The bytes that remain to be decoded.
 #[derive(Clone, Copy)]
 struct Input<'a>(&'a [u8]);

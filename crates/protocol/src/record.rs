@@ -162,7 +162,7 @@ pub(crate) fn validate_checksum(checksum: &HexBytes) -> Result<(), Error> {
     validate_range("checksum length in bytes", checksum.0.len(), 0, limits::MAX_CHECKSUM_BYTES)
 }
 
-pub(crate) fn validate_locations(locations: &[Location]) -> Result<(), Error> {
+pub fn validate_locations(locations: &[Location]) -> Result<(), Error> {
     validate_range("locations count", locations.len(), 0, limits::MAX_LOCATION_COUNT)?;
     for location in locations {
         validate_range("volume_id", location.volume_id, 0, MAX_INTEGER)?;

@@ -237,6 +237,9 @@ pub struct ShardHold {
     /// See [`HoldKind::Backup`].
     #[serde(default)]
     pub is_backup: bool,
+    /// For a hold on which a restore in the source can rely: the last bucket that was created before it.
+    #[serde(default)]
+    pub last_bucket_id: Option<BucketId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -97,7 +97,7 @@ pub enum KeyQuery {
     Parts { upload_id: u64, start_after_part_number: u32, max_parts: u32 },
     /// Returns `Locations`: the bytes of `locations` that the key neither references nor has released within
     /// `min_age_ms`, which defaults to the grace period. Also served for a deleted bucket.
-    /// Returns `Done` if the key references too many extents of them.
+    /// Returns `Done` if the key references too many extents of them, or a restore can still put them.
     FilterGarbage {
         #[serde(deserialize_with = "deserialize_truncated::<MAX_FILTERED_LOCATION_COUNT, _, _>")]
         locations: Vec<Location>,

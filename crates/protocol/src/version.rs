@@ -66,6 +66,8 @@ pub enum Feature {
     CurrentProxies,
     /// `credentials` in the inventory. Release 0.4.0 refuses the field.
     RecordedCredentials,
+    /// [`crate::Condition::IfUnchanged`], and the fingerprints of relocated bytes in exports and backups.
+    SafeRestores,
 }
 
 impl Feature {

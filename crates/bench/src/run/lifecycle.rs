@@ -62,7 +62,12 @@ impl Run<'_> {
                 let (modified_at, content) =
                     (bucket.compute_time(index), generate_content(dataset.group.record, index));
                 let record = Record { version: 1, revision: 1, modified_at, content };
-                let version = ImportedVersion { record, is_delete_marker: false, restore_deleted: true };
+                let version = ImportedVersion {
+                    record,
+                    is_delete_marker: false,
+                    restore_deleted: true,
+                    ..Default::default()
+                };
                 match client
                     .import_object(WriteTarget::new(&bucket.name, dataset.locate_object(index).1), version)
                     .await

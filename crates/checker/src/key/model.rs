@@ -69,7 +69,13 @@ impl Predicate {
     pub fn from_condition(condition: Condition, is_satisfied: bool) -> Option<Predicate> {
         match (condition, is_satisfied) {
             // This model has neither revisions nor delete markers. `object_model` checks those conditions.
-            (Condition::None | Condition::IfRevision { .. } | Condition::IfLatestVersion(_), _) => None,
+            (
+                Condition::None
+                | Condition::IfRevision { .. }
+                | Condition::IfLatestVersion(_)
+                | Condition::IfUnchanged { .. },
+                _,
+            ) => None,
             (Condition::IfAbsent, true) => Some(Predicate::Absent),
             (Condition::IfAbsent, false) => Some(Predicate::Present),
             (Condition::IfVersion(version), true) => Some(Predicate::Version(version)),

@@ -41,7 +41,10 @@ impl UnknownWrites {
         for &(start, payload) in &model.unknown_writes {
             let is_put = payload.content.is_some();
             let may_follow_unknown_put = match payload.condition {
-                Condition::None | Condition::IfRevision { .. } | Condition::IfLatestVersion(_) => {
+                Condition::None
+                | Condition::IfRevision { .. }
+                | Condition::IfLatestVersion(_)
+                | Condition::IfUnchanged { .. } => {
                     writes.unconditional.add_write(is_put, start);
                     true
                 }

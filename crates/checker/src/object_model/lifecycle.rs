@@ -57,7 +57,9 @@ impl LifecycleExpectation<'_> {
     /// Returns the number of expiries among the `changes` of `key`.
     fn check_changes(&self, key: &str, changes: &[&Change], steps: &[Step<'_>]) -> Result<u64, String> {
         let (mut versions, mut previous_versions, mut expiry_count) = (Versions::new(), Vec::new(), 0);
-        for change in changes {
+        // The marker of the latest expiry, and the version that it has expired.
+        let mut expiry_marker = None;
+        for (index, change) in changes.iter().enumerate() {
             let latest_version = versions.keys().next_back().copied();
             // An import can reuse the version of an earlier write.
             let request = steps
@@ -79,16 +81,33 @@ impl LifecycleExpectation<'_> {
                         && self.is_version_due(key, &versions, version, change.committed_at)
                 }
             };
+            // The import of a newer version removes that marker in its own log entry.
+            let is_replaced_by_import = expiry_marker.is_some_and(|(marker, expired)| {
+                (change.version, latest_version) == (marker, Some(marker))
+                    && changes.get(index + 1).is_some_and(|next| {
+                        next.version > expired
+                            && steps.iter().any(|step| {
+                                is_caused_by(next, step)
+                                    && matches!(
+                                        step.observation,
+                                        Observation::Write { mutation: Mutation::Import(_), .. }
+                                    )
+                            })
+                    })
+            });
             let is_valid = match (request, change.change_type) {
                 (Some(step), _) => self.is_dated_correctly(change, step),
                 (None, ChangeType::Delete) => latest_version.is_some_and(is_due),
-                (None, ChangeType::DeleteVersion) => is_due(change.version),
+                (None, ChangeType::DeleteVersion) => is_replaced_by_import || is_due(change.version),
                 (None, _) => false,
             };
             if !is_valid {
                 return Err(format!(
                     "{change:?} is early, is misdated or has no cause, after the versions {versions:?}"
                 ));
+            }
+            if request.is_none() && change.change_type == ChangeType::Delete {
+                expiry_marker = latest_version.map(|expired| (change.version, expired));
             }
             expiry_count += u64::from(request.is_none());
             previous_versions.push(versions.clone());

@@ -332,6 +332,7 @@ impl KeyState {
                     && version.is_none_or(|version| current == Some(version))
             }
             Condition::IfLatestVersion(version) => self.versions.keys().next_back() == Some(&version),
+            Condition::IfUnchanged { .. } => unreachable!("no checked workload restores in the source"),
         }
     }
 

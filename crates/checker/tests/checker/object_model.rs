@@ -45,6 +45,7 @@ fn check_overwrite(calls: Vec<RecordedCall>, garbage_volume_ids: &[u64]) -> Resu
     });
     let record = Record { version: 2, revision: 2, modified_at: Timestamp(0), content: build_content(2) };
     let version = ObjectVersion {
+        relocated_bytes: Default::default(),
         key: "key".into(),
         is_latest: true,
         is_delete_marker: false,

@@ -119,7 +119,7 @@ impl ReferenceStore {
 pub fn evaluate_condition(condition: Condition, present_version: Option<u64>) -> bool {
     match condition {
         Condition::None => true,
-        Condition::IfRevision { .. } | Condition::IfLatestVersion(_) => {
+        Condition::IfRevision { .. } | Condition::IfLatestVersion(_) | Condition::IfUnchanged { .. } => {
             unreachable!("the test does not generate it")
         }
         Condition::IfAbsent => present_version.is_none(),

@@ -17,8 +17,8 @@ use zonemeta_storage::OsFileSystem;
 
 use super::floors::{Source, fetch_export_floor};
 use super::format::{
-    Bucket, FORMAT_VERSION, Header, Line, LineReader, MIN_FORMAT_VERSION, Object, PREVIOUS_FORMAT_VERSION,
-    encode_creation_token,
+    Bucket, FORMAT_VERSION, HOLD_FORMAT_VERSION, Header, Line, LineReader, MIN_FORMAT_VERSION, Object,
+    PREVIOUS_FORMAT_VERSION, encode_creation_token,
 };
 use super::hold::ExportHold;
 use super::progress::Progress;
@@ -108,9 +108,16 @@ pub async fn export_objects(session: &Session, mut arguments: ExportArguments) -
     }
     let writer = tokio::task::spawn_blocking(move || write_lines(file, receiver));
     let progress = Progress::new(start.object_count);
-    let result = Exporter { client, timeout, sender, progress, object_count: start.object_count }
-        .finish_export(buckets, &header, start, hold)
-        .await;
+    let result = Exporter {
+        client,
+        timeout,
+        sender,
+        progress,
+        object_count: start.object_count,
+        format_version: header.format_version,
+    }
+    .finish_export(buckets, &header, start, hold)
+    .await;
     match writer.await? {
         Err(error) if arguments.file == Path::new("-") => return Err(OutputError(error).into()),
         written => written.with_context(|| format!("cannot write {:?}", arguments.file))?,
@@ -144,8 +151,13 @@ async fn start_export(
 ) -> Result<(Header, Option<ExportHold>)> {
     let (started_at, buckets) = (read_wall_clock(), arguments.buckets.clone());
     // Until `admin upgrade`, the cluster can return to a release that reads only the older format.
-    let is_upgraded = Feature::GarbageHolds.is_enabled(client.get_placement(None).await?.cluster_version);
-    let format_version = if is_upgraded { FORMAT_VERSION } else { PREVIOUS_FORMAT_VERSION };
+    let cluster_version = client.get_placement(None).await?.cluster_version;
+    let is_upgraded = Feature::GarbageHolds.is_enabled(cluster_version);
+    let format_version = match is_upgraded {
+        true if Feature::SafeRestores.is_enabled(cluster_version) => FORMAT_VERSION,
+        true => HOLD_FORMAT_VERSION,
+        false => PREVIOUS_FORMAT_VERSION,
+    };
     let mut hold = None;
     if is_upgraded && !arguments.no_hold {
         hold = ExportHold::create_hold(client, timeout, arguments.hold, &buckets).await?;
@@ -289,6 +301,7 @@ pub(super) struct Exporter {
     pub sender: mpsc::Sender<Vec<Line>>,
     pub progress: Progress,
     pub object_count: u64,
+    pub format_version: u32,
 }
 
 impl Exporter {
@@ -383,7 +396,9 @@ impl Exporter {
                 self.sender.send(vec![Line::Bucket(bucket_line.clone())]).await?;
             }
             self.object_count += page.versions.len() as u64;
-            let build_line = |version: ObjectVersion| Line::Object(Object::new(bucket.clone(), version));
+            let build_line = |version: ObjectVersion| {
+                Line::Object(Object::new(bucket.clone(), version, self.format_version))
+            };
             self.sender.send(page.versions.into_iter().map(build_line).collect()).await?;
             self.progress.print_if_due(self.object_count, format_args!("in bucket {bucket}"));
             let Some(token) = page.next_continuation_token else { return Ok(()) };

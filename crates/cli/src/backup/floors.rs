@@ -23,7 +23,7 @@ pub struct SourceArguments {
     source_inventory: Option<PathBuf>,
     /// State that the source cluster has since taken at most seven recovery epochs, and has not released the garbage hold
     #[arg(long, conflicts_with = "source_inventory")]
-    without_source_inventory: bool,
+    pub without_source_inventory: bool,
 }
 
 /// The cluster that an export was read from.

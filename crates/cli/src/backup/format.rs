@@ -9,7 +9,9 @@ use zonemeta_protocol::{
     BucketInfo, HexBytes, ImportedVersion, Location, ObjectContent, ObjectVersion, Record, Timestamp,
 };
 
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
+/// The newest format that 0.4.0 reads. Its objects have no `relocated_bytes`.
+pub const HOLD_FORMAT_VERSION: u32 = 3;
 /// The newest format that 0.3.0 reads. It has no garbage hold.
 pub const PREVIOUS_FORMAT_VERSION: u32 = 2;
 /// The only format that 0.1.0 and 0.2.0 read. It lacks [`Bucket::creation_token`].
@@ -96,6 +98,8 @@ pub struct Object {
     locations: Vec<Location>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     metadata: BTreeMap<String, String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub relocated_bytes: Option<HexBytes>,
 }
 
 impl Object {
@@ -103,7 +107,9 @@ impl Object {
         self.revision.unwrap_or(self.version)
     }
 
-    pub fn new(bucket: String, ObjectVersion { key, is_delete_marker, record, .. }: ObjectVersion) -> Object {
+    pub fn new(bucket: String, version: ObjectVersion, format_version: u32) -> Object {
+        let ObjectVersion { key, is_delete_marker, record, relocated_bytes, .. } = version;
+        let is_exported = format_version > HOLD_FORMAT_VERSION && !relocated_bytes.is_empty();
         let Record { version, revision, modified_at, content } = record;
         let ObjectContent { size, checksum, locations, metadata } = content;
         let revision = (revision != version).then_some(revision);
@@ -118,6 +124,7 @@ impl Object {
             checksum,
             locations,
             metadata,
+            relocated_bytes: is_exported.then(|| relocated_bytes[..].into()),
         }
     }
 
@@ -126,7 +133,12 @@ impl Object {
         let Object { version, modified_at, is_delete_marker, size, checksum, locations, metadata, .. } = self;
         let content = ObjectContent { size, checksum, locations, metadata };
         let record = Record { version, revision: self.revision.unwrap_or(version), modified_at, content };
-        (self.bucket, self.key, ImportedVersion { record, is_delete_marker, restore_deleted })
+        let relocated_bytes = self.relocated_bytes.map(|bytes| bytes.0.to_vec()).unwrap_or_default().into();
+        (
+            self.bucket,
+            self.key,
+            ImportedVersion { record, is_delete_marker, relocated_bytes, restore_deleted },
+        )
     }
 }
 

@@ -13,17 +13,18 @@ use tokio::sync::{mpsc, watch};
 use zonemeta_client::{Client, Completion, Options};
 use zonemeta_protocol::limits::validate_range;
 use zonemeta_protocol::{
-    BucketInfo, BucketOptions, BucketUpdate, Error, ErrorCode, Mutation, Operation, Output, Timestamp,
-    WriteTarget,
+    BucketInfo, BucketLayout, BucketOptions, BucketUpdate, Error, ErrorCode, Feature, Mutation, Operation,
+    Output, Timestamp, WriteTarget,
 };
 
 use super::floors::{ImportFloors, SourceArguments};
 use super::format::{Bucket, Header, Line, LineReader, Object, encode_creation_token};
+use super::outcomes::RequestExpiry;
 use super::progress::Progress;
 use super::range::{RangeArguments, RangeFilter};
 use super::restorability::{HoldChecker, read_final_time};
 use super::retention::extend_retention;
-use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
+use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient, repeat_request};
 use crate::catalog::{fetch_bucket, fetch_entry};
 use crate::output::{print_json, print_line, print_notice};
 use crate::session::Session;
@@ -67,11 +68,18 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
             (read_final_time(&file), Box::new(file))
         }
     };
+    let is_stream = !arguments.file.is_file();
     let (sender, completions) = mpsc::unbounded_channel();
     let current_bucket = watch::Sender::default();
     tokio::spawn(extend_retention(session.client.clone(), current_bucket.subscribe()));
+    let client = session.client.with_timeout(timeout);
+    let placement = repeat_request(timeout, async || client.get_placement(None).await).await?;
     let mut importer = Importer {
-        client: session.client.with_timeout(timeout),
+        request_expiry: RequestExpiry::fetch(&client, timeout, None).await?,
+        foreign_layouts: HashMap::new(),
+        is_partition: false,
+        stores_relocated_bytes: Feature::SafeEdits.is_enabled(placement.cluster_version),
+        client,
         options: Options::with_timeout(timeout),
         restore_deleted: arguments.restore_deleted,
         filter: RangeFilter::new(
@@ -106,6 +114,8 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         let result =
             importer.import_lines(LineReader::new(BufReader::with_capacity(1 << 20, input)), &arguments);
         let result = importer.wait_for_window(0, 0).and(result);
+        let result =
+            result.and_then(|()| if is_stream { importer.expire_streamed_requests() } else { Ok(()) });
         (importer, result)
     })
     .await?;
@@ -159,6 +169,13 @@ struct Importer {
     client: Client,
     options: Options,
     restore_deleted: bool,
+    /// As of the start of the import.
+    request_expiry: Option<RequestExpiry>,
+    /// By name: the buckets that receive the objects of another bucket.
+    foreign_layouts: HashMap<String, BucketLayout>,
+    stores_relocated_bytes: bool,
+    /// Whether the file is the export of a partition.
+    is_partition: bool,
     filter: Option<RangeFilter>,
     floors: ImportFloors,
     hold_checker: HoldChecker,
@@ -205,6 +222,7 @@ impl Importer {
             self.check_hold(&line, arguments)?;
             if let Line::Header(header) = &line {
                 self.floors.record_header(header.source.as_ref())?;
+                self.is_partition = header.partition.is_some();
             }
             if let Line::Bucket(bucket) = &line
                 && previous_bucket
@@ -228,15 +246,7 @@ impl Importer {
                 Line::Header(_) | Line::End { .. } => {}
                 Line::Bucket(_) if self.filter.is_some() => {}
                 Line::Bucket(bucket) => {
-                    let name = bucket.name.clone();
-                    let result = Handle::current().block_on(create_bucket(
-                        &self.client,
-                        self.options,
-                        &mut self.floors,
-                        bucket,
-                    ));
-                    let creation_token = result.map_err(|error| add_line_context(line_number, error))?;
-                    self.creation_tokens.insert(name, creation_token);
+                    self.prepare_bucket(bucket).map_err(|error| add_line_context(line_number, error))?
                 }
                 Line::Object(object) => {
                     let result = self.select_bucket(line_number, &object);
@@ -259,6 +269,37 @@ impl Importer {
             reader.line_number
         );
         Ok(())
+    }
+
+    fn prepare_bucket(&mut self, line: Bucket) -> Result<()> {
+        let (name, exported_token) = (line.name.clone(), line.creation_token.clone());
+        let (bucket, are_requests_expired) = Handle::current().block_on(create_bucket(
+            &self.client,
+            self.options,
+            &mut self.floors,
+            self.is_partition,
+            line,
+        ))?;
+        if exported_token != Some(encode_creation_token(&bucket)) {
+            self.foreign_layouts.insert(name.clone(), bucket.layout);
+            if !are_requests_expired {
+                self.expire_requests(self.request_expiry, bucket.layout)?;
+            }
+        }
+        self.creation_tokens.insert(name, bucket.creation_token);
+        Ok(())
+    }
+
+    fn expire_requests(&self, expiry: Option<RequestExpiry>, layout: BucketLayout) -> Result<()> {
+        let Some(expiry) = expiry else { return Ok(()) };
+        Handle::current().block_on(expiry.expire_requests(&self.client, self.options.timeout, layout))
+    }
+
+    /// The export behind a pipe can have read writes from after the start of the import.
+    fn expire_streamed_requests(&self) -> Result<()> {
+        let expiry =
+            Handle::current().block_on(RequestExpiry::fetch(&self.client, self.options.timeout, None))?;
+        self.foreign_layouts.values().try_for_each(|&layout| self.expire_requests(expiry, layout))
     }
 
     /// Changes no bucket that has replaced the one with the earlier lines.
@@ -309,6 +350,8 @@ impl Importer {
             if let Some(&versioning) = self.skipped_versioning.get(name) {
                 check_versioning(name, &bucket, versioning)?;
             }
+            self.foreign_layouts.insert(name.clone(), bucket.layout);
+            self.expire_requests(self.request_expiry, bucket.layout)?;
             self.creation_tokens.insert(name.clone(), bucket.creation_token);
         }
         Ok(Some(self.creation_tokens[name]))
@@ -319,8 +362,9 @@ impl Importer {
         line_number: u64,
         size_bytes: usize,
         creation_token: u64,
-        object: Object,
+        mut object: Object,
     ) -> Result<()> {
+        object.relocated_bytes.take_if(|_| !self.stores_relocated_bytes);
         if self.floors.needs_later_epoch(object.get_revision()) {
             let result = Handle::current().block_on(self.floors.prepare_revision(object.get_revision()));
             result.map_err(|error| add_line_context(line_number, error))?;
@@ -453,13 +497,14 @@ fn check_versioning(name: &str, bucket: &BucketInfo, versioning: bool) -> Result
     Ok(())
 }
 
-/// Returns the `creation_token` of the bucket whose options it has checked.
+/// Returns the bucket whose options it has checked, and whether its creation has just expired the earlier request IDs.
 async fn create_bucket(
     client: &Client,
     call_options: Options,
     floors: &mut ImportFloors,
+    is_partition: bool,
     Bucket { name, stripe_count, stripe_depth, versioning, version_floor, creation_token }: Bucket,
-) -> Result<u64> {
+) -> Result<(BucketInfo, bool)> {
     let current = fetch_entry(client, call_options, name.clone()).await?.current;
     let is_exported_bucket =
         current.is_some_and(|bucket| Some(encode_creation_token(&bucket)) == creation_token);
@@ -468,10 +513,13 @@ async fn create_bucket(
         versioning,
         version_floor,
         stripe_depth: stripe_depth.unwrap_or(0),
+        is_restored: true,
         ..Default::default()
     };
     let creation = Operation::CreateBucket { bucket: name.clone(), stripe_count, options };
-    let existing = match client.execute(creation, call_options).await {
+    let result = client.execute(creation, call_options).await;
+    let are_requests_expired = result.is_ok();
+    let mut existing = match result {
         Ok(_) | Err(Error { code: ErrorCode::BucketExists, .. }) => {
             fetch_bucket(client, call_options, &name).await?
         }
@@ -481,11 +529,17 @@ async fn create_bucket(
         }
         Err(error) => return Err(error.into()),
     };
+    if versioning && !existing.is_versioned && is_partition && existing.version_base >= version_floor {
+        // The export of another partition can have created it before the source's versioning was turned on.
+        let update = BucketUpdate { versioning: Some(true), ..Default::default() };
+        client.execute(Operation::UpdateBucket { bucket: name.clone(), update }, call_options).await?;
+        existing.is_versioned = true;
+    }
     check_versioning(&name, &existing, versioning)?;
     if existing.version_base < version_floor && !floors.is_floor_passed(version_floor) {
         print_notice(format_args!(
             "Bucket {name} exists with a lower version_floor, so keys that the file lacks keep this cluster's versions."
         ));
     }
-    Ok(existing.creation_token)
+    Ok((existing, are_requests_expired))
 }

@@ -7,6 +7,7 @@ mod format;
 mod hold;
 mod import;
 mod location;
+mod outcomes;
 mod partition_export;
 mod processes;
 mod progress;

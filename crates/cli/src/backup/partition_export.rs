@@ -23,6 +23,7 @@ impl Exporter {
             .send(buckets.values().map(|bucket| Line::Bucket(build_bucket_line(bucket, true))).collect())
             .await?;
         let mut request = ScanObjects { partition: partition.to_owned(), ..ScanObjects::default() };
+        request.filter.includes_relocated_bytes = true;
         loop {
             let page = repeat_request(self.timeout, async || self.client.scan_objects(request.clone()).await)
                 .await?;
@@ -35,8 +36,10 @@ impl Exporter {
             }
             let mut lines = Vec::new();
             for ScanEntry { bucket: name, key, item } in page.entries {
-                let (Some(bucket), ScanItem::Version { is_latest, is_delete_marker, record }) =
-                    (buckets.get_mut(&name), item)
+                let (
+                    Some(bucket),
+                    ScanItem::Version { is_latest, is_delete_marker, record, relocated_bytes },
+                ) = (buckets.get_mut(&name), item)
                 else {
                     continue;
                 };
@@ -49,7 +52,15 @@ impl Exporter {
                 }
                 lines.push(Line::Object(Object::new(
                     name,
-                    ObjectVersion { key, is_latest, is_delete_marker, has_content: true, record },
+                    ObjectVersion {
+                        key,
+                        is_latest,
+                        is_delete_marker,
+                        has_content: true,
+                        record,
+                        relocated_bytes,
+                    },
+                    self.format_version,
                 )));
                 self.object_count += 1;
             }

@@ -4,7 +4,8 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
-use zonemeta_protocol::{Error, ErrorCode, Feature, HoldState, Timestamp};
+use zonemeta_protocol::{ERA_SHIFT, Error, ErrorCode, Feature, GarbageHold, HoldState, Timestamp};
+use zonemeta_provisioning::Inventory;
 
 use super::floors::{Source, SourceArguments};
 use super::format::{Header, HoldRecord, Line};
@@ -24,6 +25,11 @@ pub fn read_final_time(file: &File) -> Option<Timestamp> {
         Line::End { restorable_until, .. } => restorable_until,
         _ => None,
     }
+}
+
+/// Returns the hold of the first known recovery of the controller since `hold_id` was created.
+pub fn find_recovery_hold(holds: &[GarbageHold], hold_id: u64) -> Option<&GarbageHold> {
+    holds.iter().find(|hold| hold.hold_id > hold_id && hold.hold_id.is_multiple_of(1 << ERA_SHIFT))
 }
 
 pub struct HoldChecker {
@@ -59,21 +65,38 @@ impl HoldChecker {
         time_note: &str,
     ) -> Result<Option<String>> {
         let (client, hold_id) = (&self.session.client, record.hold_id);
-        let (mut cluster_time, mut state) = (Timestamp(0), None);
+        let (mut cluster_time, mut holds) = (Timestamp(0), Vec::new());
         if Feature::GarbageHolds.is_enabled(client.get_placement(None).await?.cluster_version) {
             let listing = client.list_garbage_holds().await?;
-            // Only the source has a hold of this name.
-            let hold =
-                listing.holds.iter().find(|hold| (hold.hold_id, &hold.name) == (hold_id, &record.name));
-            (cluster_time, state) = (listing.current_time, hold.map(|hold| hold.state));
+            (cluster_time, holds) = (listing.current_time, listing.holds);
         }
-        let released_id = match (state, source) {
-            (None, Some(source)) => {
-                let inventories = source.load_inventories(&self.session, &self.arguments)?;
-                inventories.iter().find_map(|inventory| inventory.find_released_hold(hold_id))
+        // Only the source has a hold of this name.
+        let own_hold = holds.iter().find(|hold| (hold.hold_id, &hold.name) == (hold_id, &record.name));
+        let mut released_id = own_hold.filter(|hold| hold.state == HoldState::Released).map(|_| hold_id);
+        if let Some(source) = source {
+            let inventories = source.load_inventories(&self.session, &self.arguments)?;
+            // A recovery of the controller can have lost the release of a hold that it lists.
+            let find_release = |inventory: &Inventory| {
+                inventory.find_released_hold(hold_id).filter(|&id| own_hold.is_none() || id == hold_id)
+            };
+            released_id = released_id.or(inventories.iter().find_map(find_release));
+            if let Some(recovery_hold) = find_recovery_hold(&holds, hold_id)
+                && source.cluster_id == self.session.fetch_cluster_id().await?
+            {
+                if own_hold.is_none() && recovery_hold.state == HoldState::Released {
+                    released_id = released_id.or(Some(recovery_hold.hold_id));
+                } else if released_id.is_none()
+                    && inventories.is_empty()
+                    && !self.arguments.without_source_inventory
+                {
+                    let message = format!(
+                        "`admin recover` may have lost the release of {subject}'s garbage hold {hold_id}; pass the \
+                         cluster's latest --inventory, or --without-source-inventory if that hold was never released"
+                    );
+                    return Err(Error::invalid_argument(message).into());
+                }
             }
-            _ => (state == Some(HoldState::Released)).then_some(hold_id),
-        };
+        }
         if let Some(released_id) = released_id {
             return Ok(Some(format!("{subject}'s garbage hold {released_id} was released")));
         }

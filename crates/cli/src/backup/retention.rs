@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use zonemeta_client::{Client, Options};
-use zonemeta_protocol::BucketInfo;
+use zonemeta_protocol::{BucketCommand, BucketInfo};
 
-use crate::catalog::{extend_bucket_retention, fetch_entry};
+use crate::catalog::{broadcast_command, fetch_entry};
 
 /// The delay after a pass over all shards is this multiple of its duration, within the two limits.
 const DELAY_FACTOR: u32 = 10;
@@ -22,7 +22,7 @@ pub async fn extend_retention(client: Client, mut bucket: watch::Receiver<String
         if let Ok(entry) = fetch_entry(&client, Options::default(), name).await
             && let Some(BucketInfo { layout, .. }) = entry.current
         {
-            extend_bucket_retention(&client, layout).await;
+            let _ = broadcast_command(&client, layout, &BucketCommand::ExtendRetention).await;
         }
         tokio::time::sleep((started_at.elapsed() * DELAY_FACTOR).clamp(MIN_DELAY, MAX_DELAY)).await;
     }

@@ -84,7 +84,7 @@ fn write_export(source: &mut SalvageSource, writer: &mut impl Write) -> Result<u
     source.salvage.visit_versions(|bucket_id, version| {
         let bucket = buckets.get(&bucket_id).context("a read error has passed; repeat the command")?;
         object_count += 1;
-        write_line(Line::Object(Object::new(bucket.name.clone(), version)))
+        write_line(Line::Object(Object::new(bucket.name.clone(), version, FORMAT_VERSION)))
     })?;
     write_line(Line::End { object_count, restorable_until: None }).map(|()| object_count)
 }

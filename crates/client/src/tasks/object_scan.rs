@@ -3,7 +3,7 @@
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
     BulkRow, BulkScanKind, Error, Output, PackedRecord, Record, RecordStamp, RowContent, ScanEntry, ScanItem,
-    ScanObjects, ScanPage, decode_key,
+    ScanObjects, ScanPage, decode_key, split_relocated_bytes,
 };
 
 use super::bucket_names::BucketNames;
@@ -78,10 +78,17 @@ fn convert_row(bucket: &str, row: BulkRow) -> Option<ScanEntry> {
         RowContent::Part { upload_id, part } => ScanItem::Part { upload_id, part },
         RowContent::Garbage { locations, .. } => ScanItem::Garbage { locations },
         RowContent::Version { is_latest, record } => {
-            let packed = PackedRecord::parse_bytes(&record).ok()?;
+            let (relocated_bytes, packed) = split_relocated_bytes(&record).ok()?;
+            let (relocated_bytes, packed) =
+                (relocated_bytes.to_vec().into(), PackedRecord::parse_bytes(packed).ok()?);
             let RecordStamp { version, revision, modified_at } = packed.stamp;
             let record = Record { version, revision, modified_at, content: packed.decode_content().ok()? };
-            ScanItem::Version { is_latest, is_delete_marker: packed.is_delete_marker(), record }
+            ScanItem::Version {
+                is_latest,
+                is_delete_marker: packed.is_delete_marker(),
+                record,
+                relocated_bytes,
+            }
         }
     };
     Some(ScanEntry { bucket: bucket.to_owned(), key: decode_key(row.position.split()?.2)?, item })

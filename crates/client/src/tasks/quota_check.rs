@@ -10,7 +10,7 @@ use crate::routing::call::{CallRequest, Failure};
 
 enum Phase {
     Unstarted,
-    Reading(CounterReads),
+    Reading(Box<CounterReads>),
     Sending {
         check_id: QuotaCheckId,
         unanswered_count: usize,
@@ -49,7 +49,7 @@ impl QuotaCheckTask {
                 }
                 *unanswered_count -= 1;
             }
-            _ => self.phase = Phase::Reading(CounterReads::start_calls(context, self.layout, true)),
+            _ => self.phase = Phase::Reading(Box::new(CounterReads::start_calls(context, self.layout, true))),
         }
         let Phase::Sending { unanswered_count: unanswered_count @ 0, last_calls, .. } = &mut self.phase
         else {

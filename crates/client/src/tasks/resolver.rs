@@ -90,9 +90,11 @@ impl BucketResolver {
         Ok(None)
     }
 
-    /// Whether request IDs of `time_ms` are expired for the name, as far as the entry is known.
+    /// Whether request IDs of `time_ms` are expired for the name, as far as the entry is known. A request with
+    /// `creation_token` cannot have been sent to another bucket.
     pub fn is_purged_time(&self, time_ms: u64) -> bool {
-        self.entry.as_ref().is_some_and(|entry| entry.is_purged_time(time_ms))
+        self.creation_token.is_none()
+            && self.entry.as_ref().is_some_and(|entry| entry.is_purged_time(time_ms))
     }
 
     /// Requires that the resolver has returned a bucket or `no_such_bucket`.

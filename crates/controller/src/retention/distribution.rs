@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{
-    BucketLayout, ClusterMap, Error, HoldKind, HoldState, Operation, RetentionPolicy, SetRetention,
+    BucketId, BucketLayout, ClusterMap, Error, HoldKind, HoldState, Operation, RetentionPolicy, SetRetention,
     ShardDescriptor, ShardHold, ShardId, ShardRequest,
 };
 use zonemeta_replication::MachineContext;
@@ -56,6 +56,8 @@ impl Retention {
             scope: stored.build_scope(),
             is_recovery: stored.hold.state == HoldState::Recovery,
             is_backup: stored.kind == HoldKind::Backup,
+            last_bucket_id: (stored.kind == HoldKind::Backup || stored.hold.state == HoldState::Recovery)
+                .then_some(BucketId(stored.last_bucket_id)),
         });
         RetentionPolicy { version: self.state.version, periods: self.get_periods(), holds: holds.collect() }
     }

@@ -36,7 +36,7 @@ pub(crate) struct StoredHold {
     #[serde(default)]
     catalog_version: u64,
     #[serde(default)]
-    last_bucket_id: u32,
+    pub(super) last_bucket_id: u32,
 }
 
 impl StoredHold {

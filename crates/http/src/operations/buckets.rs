@@ -36,6 +36,7 @@ define_request! {
             change_retention_s: change_retention_s.unwrap_or(0),
             lifecycle_rules: lifecycle_rules.unwrap_or_default(),
             quota: quota.unwrap_or_default(),
+            is_restored: false,
             version_floor: narrow_integer("version_floor", version_floor, 0, MAX_VERSION_FLOOR)?.unwrap_or(0),
             stripe_depth: narrow_integer("stripe_depth", stripe_depth, 0, MAX_STRIPE_DEPTH)?.unwrap_or(0),
         };

@@ -132,7 +132,7 @@ define_request! {
         let content = ObjectContent { size, checksum, locations, metadata: metadata.unwrap_or_default() };
         let record = Record { version, revision: revision.unwrap_or(version), modified_at, content };
         let [is_delete_marker, restore_deleted] = [is_delete_marker, restore_deleted].map(|flag| flag == Some(true));
-        let import = ImportedVersion { record, is_delete_marker, restore_deleted };
+        let import = ImportedVersion { record, is_delete_marker, restore_deleted, ..Default::default() };
         let target = WriteTarget { bucket, key, condition: Condition::None, request_id };
         Operation::from_mutation(target, Mutation::Import(import.into()))
     }

@@ -32,7 +32,7 @@ define_request! {
     } => {
         // An empty list must not select every object.
         validate_range("volume_ids count", volume_ids.as_ref().map_or(1, Vec::len), 1, MAX_VOLUME_ID_COUNT)?;
-        let filter = ObjectFilter { volume_ids: volume_ids.unwrap_or_default(), sealed_at: None };
+        let filter = ObjectFilter { volume_ids: volume_ids.unwrap_or_default(), sealed_at: None, ..Default::default() };
         build_scan(partition, filter, max_entries, continuation_token)?
     }
 }
@@ -44,7 +44,7 @@ define_request! {
         sealed_at: Timestamp,
         max_entries: Option<u64>,
         continuation_token: Option<String>,
-    } => build_scan(partition, ObjectFilter { volume_ids, sealed_at: Some(sealed_at) }, max_entries, continuation_token)?
+    } => build_scan(partition, ObjectFilter { volume_ids, sealed_at: Some(sealed_at), ..Default::default() }, max_entries, continuation_token)?
 }
 
 fn build_scan(
@@ -110,7 +110,7 @@ impl From<ScanEntry> for ScanEntryBody {
                 let (upload_id, part_number) = (Some(upload_id), Some(part_number));
                 ScanEntryBody { upload_id, part_number, size, checksum, locations, ..body }
             }
-            ScanItem::Version { is_latest, is_delete_marker, record } => {
+            ScanItem::Version { is_latest, is_delete_marker, record, .. } => {
                 let Record { version, revision, modified_at, content } = record;
                 let ObjectContent { size, checksum, locations, metadata } = content;
                 let (version, revision, modified_at) = (Some(version), Some(revision), Some(modified_at));

@@ -86,8 +86,13 @@ impl Generator {
             3 => {
                 let record = Record { version, revision, modified_at: Timestamp(size), content };
                 Mutation::Import(
-                    ImportedVersion { record, is_delete_marker: self.random.random(), restore_deleted: true }
-                        .into(),
+                    ImportedVersion {
+                        record,
+                        is_delete_marker: self.random.random(),
+                        restore_deleted: true,
+                        ..Default::default()
+                    }
+                    .into(),
                 )
             }
             4 => Mutation::CreateUpload { metadata },

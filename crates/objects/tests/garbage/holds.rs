@@ -3,7 +3,7 @@
 use super::*;
 
 fn build_hold(hold_id: u64) -> ShardHold {
-    ShardHold { hold_id, scope: HoldScope::ALL, is_recovery: false, is_backup: false }
+    ShardHold { hold_id, scope: HoldScope::ALL, is_recovery: false, is_backup: false, last_bucket_id: None }
 }
 
 fn build_request(shard: &Shard, policy: RetentionPolicy) -> ShardRequest {
@@ -156,4 +156,25 @@ fn list_no_location_that_an_unapplied_restore_references_when_its_hold_ends() {
         shard.execute_request(late_restore),
         build_answer(WriteOutcome::Failed(WriteFailure::HoldEnded))
     );
+}
+
+#[test]
+fn withhold_the_garbage_of_an_earlier_bucket_while_a_restore_can_put_it() {
+    let mut shard = Shard::new();
+    let ShardRequest::Get { position } = build_get(KEY) else { panic!("expected a get") };
+    let bucket_id = position.split().unwrap().1;
+    let query = KeyQuery::FilterGarbage { locations: vec![build_location(1)], min_age_ms: Some(0) };
+    let filter = ShardRequest::Query { position, query };
+    let listed = Ok(Reply::Locations(vec![build_location(1)]));
+    let build_backup = |hold_id, last_id| ShardHold {
+        is_backup: true,
+        last_bucket_id: Some(BucketId(last_id)),
+        ..build_hold(hold_id)
+    };
+    set_holds(&mut shard, 1, &[build_backup(1, bucket_id.0 - 1)]);
+    shard.change_leader();
+    assert_eq!(shard.execute_request(filter.clone()), Ok(Reply::Done));
+    // A backup that starts after the bucket's creation has no earlier bucket of its name.
+    set_holds(&mut shard, 2, &[build_backup(2, bucket_id.0)]);
+    assert_eq!(shard.execute_request(filter), listed);
 }

@@ -121,7 +121,7 @@ impl Bucket {
             .map(|ObjectVersion { record, is_delete_marker, .. }| ImportedVersion {
                 record,
                 is_delete_marker,
-                restore_deleted: false,
+                ..ImportedVersion::default()
             })
             .collect()
     }

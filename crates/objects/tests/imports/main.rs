@@ -8,3 +8,4 @@ mod known_issues;
 mod model;
 mod restores;
 mod retention;
+mod rules;

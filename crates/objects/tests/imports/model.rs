@@ -156,7 +156,12 @@ impl Cluster {
                 }
                 let version = get_version(answer);
                 let record = Record { version, revision: version, modified_at: self.get_time(), content };
-                let export = ImportedVersion { record, is_delete_marker, restore_deleted: false };
+                let export = ImportedVersion {
+                    record,
+                    is_delete_marker,
+                    restore_deleted: false,
+                    ..Default::default()
+                };
                 self.insert_version(
                     key,
                     StoredVersion { export, source_revision: None, is_relocated: false },
@@ -206,7 +211,8 @@ impl Cluster {
                 let revisions = || history.versions.values().map(|stored| stored.export.record.revision);
                 assert!(revision == record.revision || revisions().any(|other| other + 1 == revision));
                 assert!(self.bucket.is_versioned || revisions().all(|other| other < revision));
-                let export = ImportedVersion { record: Record { revision, ..record.clone() }, ..*export };
+                let export =
+                    ImportedVersion { record: Record { revision, ..record.clone() }, ..export.clone() };
                 self.insert_version(
                     key,
                     StoredVersion { export, source_revision: Some(record.revision), is_relocated: false },

@@ -17,8 +17,9 @@ fn list_keys_by_position(key_count: usize) -> Vec<String> {
 
 fn build_import(shard: &mut Shard, key: &str, version: u64, is_delete_marker: bool) -> ShardRequest {
     let record = Record { version, revision: version, modified_at: Timestamp(version), ..Record::default() };
-    let mutation =
-        Mutation::Import(ImportedVersion { record, is_delete_marker, restore_deleted: true }.into());
+    let mutation = Mutation::Import(
+        ImportedVersion { record, is_delete_marker, restore_deleted: true, ..Default::default() }.into(),
+    );
     set_bucket_properties(build_write(key, shard.generate_uuid(), Condition::None, mutation), 0, true)
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{deserialize_metadata, deserialize_truncated};
 use crate::limits::{
-    IMPORTED_LOCATIONS_VERSION, MAX_INTEGER, MAX_LOCATION_COUNT, MAX_METADATA_BYTES,
+    IMPORTED_LOCATIONS_VERSION, MAX_INTEGER, MAX_LOCATION_COUNT, MAX_METADATA_BYTES, MAX_RELOCATED_BYTES,
     MIN_RESTORED_VERSION_FLOOR, validate_integer, validate_range,
 };
 use crate::record::{estimate_metadata_bytes, validate_locations, validate_metadata};
@@ -112,6 +112,9 @@ pub struct ImportedVersion {
     /// The content of a delete marker is empty.
     pub record: Record,
     pub is_delete_marker: bool,
+    /// [`crate::ObjectVersion::relocated_bytes`] in the source. The request digest omits it.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub relocated_bytes: bytes::Bytes,
     /// The caller states that the locations hold their bytes, even if this version was deleted. It must stay the
     /// last field, because the request digest omits it.
     pub restore_deleted: bool,
@@ -140,6 +143,7 @@ impl ImportedVersion {
         validate_range("version", *version, 1, MAX_INTEGER)?;
         validate_range("revision", *revision, *version, MAX_INTEGER)?;
         validate_range("modified_at in Unix milliseconds", modified_at.0, 0, MAX_TIMESTAMP_MS)?;
+        validate_range("relocated_bytes length", self.relocated_bytes.len(), 0, MAX_RELOCATED_BYTES)?;
         if self.is_delete_marker && *content != ObjectContent::default() {
             return Err(Error::invalid_argument(
                 "is_delete_marker is true; expected no size, checksum, locations or metadata",

@@ -51,6 +51,9 @@ pub enum ScanItem {
         is_latest: bool,
         is_delete_marker: bool,
         record: Record,
+        /// Only with [`ObjectFilter::includes_relocated_bytes`].
+        #[serde(default, with = "crate::codec::tagged_only")]
+        relocated_bytes: bytes::Bytes,
     },
     Part {
         upload_id: u64,

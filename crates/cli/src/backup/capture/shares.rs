@@ -7,8 +7,9 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{
-    BucketRecord, CATALOG_BLOCK, ChangeBlocks, FeedProgress, FileRecord, Generation, Manifest, Plan,
-    append_blocks, compress_block, encode_change_file, format_generation_directory, limit_controller_time,
+    BucketRecord, CATALOG_BLOCK, ChangeBlocks, FeedProgress, FileRecord, Generation, MAX_CLOCK_LEAD_MS,
+    Manifest, Plan, append_blocks, compress_block, encode_change_file, format_generation_directory,
+    limit_controller_time,
 };
 use zonemeta_client::Options;
 use zonemeta_protocol::{ERA_SHIFT, Error, ErrorCode, GarbageHolds, Partition, Timestamp, codec};
@@ -95,7 +96,7 @@ impl<'a> ShareWriter<'a> {
             let manifest = self.manifest.borrow();
             (manifest.feeds.clone(), manifest.find_resolved_time().unwrap_or_default())
         };
-        let size_bytes = Cell::new(0);
+        let (size_bytes, started_at) = (Cell::new(0), Instant::now());
         let reads = stream::iter(feeds.into_iter().enumerate())
             .map(|(index, feed)| self.read_changes(index, feed, now, &size_bytes));
         let (feeds, blocks): (Vec<_>, Vec<_>) =
@@ -117,6 +118,10 @@ impl<'a> ShareWriter<'a> {
             let mut manifest = self.manifest.borrow_mut();
             manifest.change_files.extend(file);
             manifest.feeds = feeds;
+            let real_time = read_wall_clock().max(Timestamp(now.0 + started_at.elapsed().as_millis() as u64));
+            if let Some(time) = resolved_time.filter(|time| time.0 > real_time.0 + MAX_CLOCK_LEAD_MS) {
+                manifest.add_clock_lead(previous_time.min(real_time)..time);
+            }
             if let Some((version, time)) = catalog {
                 manifest.catalog_version = version;
                 // A time in the future is from a clock that has since been corrected.

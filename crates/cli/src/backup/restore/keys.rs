@@ -8,11 +8,12 @@ use zonemeta_backup::{
     FeedProgress, KeyHistory, KeyJoin, KeySelection, RestoredBucket, ScanProgress, ScannedVersion,
     iter_entries,
 };
-use zonemeta_protocol::{PositionRange, Timestamp};
+use zonemeta_protocol::PositionRange;
 
 use super::RestoreJob;
 use super::loading::TargetBuckets;
 use super::reader::StoredPartition;
+use super::watermarks::Watermarks;
 use crate::backup::{RETRY_DELAY, repeat_request};
 
 /// For the changes of one pass. Beyond it, the keys are divided among more passes.
@@ -24,8 +25,8 @@ pub(super) const CONCURRENT_WRITE_COUNT: usize = 256;
 pub(super) enum PassKind<'a> {
     /// In another cluster. A key with one version and no change is imported without a visit.
     Load(&'a TargetBuckets),
-    /// Reads the source's changes up to this time. A key without a change after the restored time is skipped.
-    Changes(Timestamp),
+    /// Reads the source's changes up to the start of the restore. A key without a change after the restored time is skipped.
+    Changes(&'a Watermarks),
     /// Also visits each key that the source has now.
     Keys,
 }
@@ -43,11 +44,12 @@ impl RestoreJob<'_> {
             start: partitions[0].range.start.clone(),
             end: partitions[partitions.len() - 1].range.end.clone(),
         };
-        let present = if let PassKind::Changes(time) = kind { Some(time) } else { None };
+        let present = if let PassKind::Changes(watermarks) = kind { Some(watermarks) } else { None };
         let mut selections = vec![selection];
         while let Some(selection) = selections.pop() {
             let mut join = KeyJoin::new(selection.clone(), range.clone(), self.as_of, present.is_some());
             if !self.collect_changes(&mut join, partitions, &range, present).await?
+                || (present.is_none() && !self.collect_later_revisions(&mut join, &range).await?)
                 || (matches!(kind, PassKind::Keys) && !self.collect_current_keys(&mut join, &range).await?)
             {
                 selections.extend(selection.divide_keys());
@@ -77,7 +79,7 @@ impl RestoreJob<'_> {
         join: &mut KeyJoin<'_>,
         partitions: &[StoredPartition<'_>],
         range: &PositionRange,
-        present: Option<Timestamp>,
+        present: Option<&Watermarks>,
     ) -> Result<bool> {
         let mut blocks = pin!(self.reader.read_changes(range));
         while let Some(changes) = blocks.try_next().await? {
@@ -86,7 +88,10 @@ impl RestoreJob<'_> {
                 return Ok(false);
             }
         }
-        for partition in partitions.iter().filter(|_| present.is_some()) {
+        let Some(watermarks) = present else { return Ok(true) };
+        for partition in partitions {
+            // The shards of a partition can have different clocks, and `resolved_time` is the earliest.
+            let (earliest, latest) = watermarks.find_times(&partition.range);
             let mut feed = FeedProgress::from_time(self.reader.interval.end);
             loop {
                 let changes = self.read_source_changes(partition, &mut feed).await?;
@@ -94,10 +99,39 @@ impl RestoreJob<'_> {
                 join.add_changes(changes);
                 if join.exceeds_size(MAX_CHANGE_BYTES) {
                     return Ok(false);
-                } else if feed.resolved_time >= present {
+                } else if feed.resolved_time >= Some(if is_idle { earliest } else { latest }) {
                     break;
                 } else if is_idle {
                     tokio::time::sleep(RETRY_DELAY).await;
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Adds the relocations that the generations after a gap have. Returns false if they exceed the memory limit.
+    async fn collect_later_revisions(&self, join: &mut KeyJoin<'_>, range: &PositionRange) -> Result<bool> {
+        for reader in &self.later_readers {
+            let partitions = reader.get_scanned_partitions().iter();
+            let partitions = partitions.filter(|partition| partition.range.intersect(range).is_some());
+            for file in partitions.flat_map(|partition| partition.scan_files) {
+                for version in iter_entries::<ScannedVersion>(&file.name, &reader.read_scan_file(file).await?)
+                {
+                    let version = version?;
+                    let (bucket_id, key) = version.decode_key()?;
+                    join.add_later_revision(bucket_id, key, version.record);
+                }
+                if join.exceeds_size(MAX_CHANGE_BYTES) {
+                    return Ok(false);
+                }
+            }
+            let mut blocks = pin!(reader.read_changes(range));
+            while let Some(changes) = blocks.try_next().await? {
+                for change in changes {
+                    join.add_later_revision(change.bucket_id, change.key, change.record);
+                }
+                if join.exceeds_size(MAX_CHANGE_BYTES) {
+                    return Ok(false);
                 }
             }
         }

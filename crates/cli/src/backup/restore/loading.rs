@@ -1,18 +1,17 @@
 //! A restore into another cluster than the source. It imports every version, so it keeps their numbers and times.
 
 use std::cell::Cell;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{
-    KeyHistory, KeyJoin, KeySelection, RestoredBucket, ScannedVersion, Version, decode_version,
-    resolve_buckets,
+    KeyHistory, KeyJoin, KeySelection, RestoredBucket, ScannedVersion, decode_version, resolve_buckets,
 };
 use zonemeta_protocol::{
-    BucketId, BucketUpdate, CreateGarbageHold, Error, HoldKind, ImportedVersion, MAX_HOLD_DURATION_S,
-    Mutation, Operation, Output, WriteTarget,
+    BucketId, BucketUpdate, CreateGarbageHold, Error, HoldKind, HoldState, MAX_HOLD_DURATION_S, Mutation,
+    Operation, Output, WriteTarget,
 };
 
 use super::keys::{CONCURRENT_WRITE_COUNT, PassKind};
@@ -57,9 +56,10 @@ impl RestoreJob<'_> {
             );
             return Err(Error::invalid_argument(message).into());
         }
-        let mut buckets = resolve_buckets(&self.reader.bucket_records, self.as_of);
+        let mut buckets = resolve_buckets(&self.reader.bucket_records, &self.reader.change_times, self.as_of);
         buckets.retain(|_, bucket| bucket.is_restored && self.is_bucket_selected(&bucket.name));
         self.describe_missing_bucket().filter(|_| buckets.is_empty()).map_or(Ok(()), Err)?;
+        self.exclude_retired_buckets(&mut buckets).await?;
         let iter_buckets = || stream::iter(buckets.values()).map(anyhow::Ok);
         let check_name = async |bucket: &RestoredBucket| {
             Ok(self.check_name(bucket, &self.fetch_entry(&bucket.name).await?).map(drop)?)
@@ -69,7 +69,7 @@ impl RestoreJob<'_> {
         if !arguments.dry_run && !buckets.is_empty() {
             let version_floor = self.prepare_floor().await?;
             let create_target = async |bucket: &RestoredBucket| {
-                let creation_token = self.create_bucket(bucket, version_floor).await?;
+                let creation_token = self.create_bucket(bucket, version_floor).await?.creation_token;
                 anyhow::Ok((
                     bucket.info.layout.bucket_id,
                     TargetBucket { creation_token, is_versioned: bucket.settings.versioning.into() },
@@ -94,7 +94,9 @@ impl RestoreJob<'_> {
         loads.buffer_unordered(arguments.processes.concurrency).try_collect::<()>().await?;
         if !arguments.dry_run {
             iter_buckets()
-                .try_for_each_concurrent(CONCURRENT_BUCKET_COUNT, |bucket| self.restore_settings(bucket))
+                .try_for_each_concurrent(CONCURRENT_BUCKET_COUNT, |bucket| {
+                    self.restore_settings(bucket, true)
+                })
                 .await?;
             print_notice("This cluster lists no garbage until you run `zonemeta admin holds retire-source`.");
         }
@@ -108,6 +110,31 @@ impl RestoreJob<'_> {
             floors.prepare_floor(self.reader.interval.compute_version_floor()).await
         })
         .await
+    }
+
+    /// Removes the buckets that an earlier restore of this backup has filled, if `retire-source` has followed it.
+    async fn exclude_retired_buckets(&self, buckets: &mut BTreeMap<BucketId, RestoredBucket>) -> Result<()> {
+        let mut holds =
+            repeat_request(self.timeout, async || self.client.list_garbage_holds().await).await?.holds;
+        let prefix = format!("{RESTORE_HOLD_PREFIX}{}:", self.identity.backup_id);
+        holds.retain(|hold| {
+            hold.state == HoldState::Released
+                && hold.name.starts_with(&prefix)
+                && !self.arguments.assume_bytes_exist
+        });
+        let is_retired =
+            |name| holds.iter().any(|hold| hold.buckets.is_empty() || hold.buckets.contains(name));
+        let retired = Vec::from_iter(
+            buckets.iter().filter(|(_, bucket)| is_retired(&bucket.name)).map(|(&bucket_id, _)| bucket_id),
+        );
+        for RestoredBucket { name, .. } in retired.iter().filter_map(|bucket_id| buckets.remove(bucket_id)) {
+            print_notice(format_args!(
+                "Not restoring bucket {name}: this cluster has listed its garbage since `admin holds retire-source`. If no \
+                 collector has deleted bytes that the backup names, pass --assume-bytes-exist"
+            ));
+            self.add_count(|counts| &mut counts.refused_bucket_count);
+        }
+        Ok(())
     }
 
     async fn hold_garbage(&self) -> Result<()> {
@@ -150,7 +177,13 @@ impl RestoreJob<'_> {
         for version in history.restored.into_values() {
             let write_target = WriteTarget::new(&bucket.name, &key);
             self.count_import(
-                &self.write_key(target.creation_token, write_target, build_import(version)).await?,
+                &self
+                    .write_key(
+                        target.creation_token,
+                        write_target,
+                        Mutation::Import(version.into_import().into()),
+                    )
+                    .await?,
             );
         }
         Ok(())
@@ -171,7 +204,7 @@ impl RestoreJob<'_> {
             Ok((!version.is_delete_marker).then(|| Operation::WriteToBucket {
                 creation_token: target.creation_token,
                 target: WriteTarget::new(&bucket.name, key),
-                mutation: Box::new(build_import(version)),
+                mutation: Box::new(Mutation::Import(version.into_import().into())),
             }))
         };
         let (mut versions, mut remaining) = (versions.peekable(), Vec::<ScannedVersion>::new());
@@ -215,8 +248,4 @@ impl RestoreJob<'_> {
             _ => self.add_count(|counts| &mut counts.unchanged_count),
         }
     }
-}
-
-fn build_import(Version { record, is_delete_marker }: Version) -> Mutation {
-    Mutation::Import(ImportedVersion { record, is_delete_marker, restore_deleted: true }.into())
 }

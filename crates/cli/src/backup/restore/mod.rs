@@ -5,13 +5,17 @@ mod in_place;
 mod keys;
 mod loading;
 mod reader;
+mod source_buckets;
+mod undo;
+mod watermarks;
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde::Serialize;
-use zonemeta_backup::Interval;
+use zonemeta_backup::{Interval, MAX_CLOCK_LEAD_MS};
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::limits::validate_bucket_name;
 use zonemeta_protocol::{
@@ -20,13 +24,14 @@ use zonemeta_protocol::{
 
 pub use self::loading::RESTORE_HOLD_PREFIX;
 use self::reader::BackupReader;
+use self::watermarks::{ProcessStart, Watermarks};
 use super::floors::SourceArguments;
 use super::format::HoldRecord;
 use super::location::{IDENTITY_NAME, Identity, Location};
 use super::processes::ProcessArguments;
 use super::progress::Progress;
 use super::restorability::HoldChecker;
-use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient, repeat_request};
+use super::{DEFAULT_TIMEOUT, RETRY_DELAY, get_error_code, is_transient, read_wall_clock, repeat_request};
 use crate::output::{print_json, print_line, print_notice};
 use crate::scan::parse_time;
 use crate::session::Session;
@@ -62,6 +67,12 @@ pub struct RestoreArguments {
     /// In the source cluster: delete only those of them that are older, as after `admin recover` has lost their delete
     #[arg(long)]
     delete_revived: bool,
+    /// In the source cluster: also restore into the bucket that has replaced the backed-up one of this name. Repeatable
+    #[arg(long = "restore-bucket", value_name = "NAME")]
+    replaced_buckets: Vec<String>,
+    /// Compare the times of the other options with `committed_at`, although a shard's clock was ahead then
+    #[arg(long)]
+    by_commit_clock: bool,
     /// Check the backup and count the writes, without making any
     #[arg(long)]
     dry_run: bool,
@@ -94,6 +105,10 @@ struct Counts {
     conflict_count: u64,
     /// Left because their put would undo a relocation.
     refused_count: u64,
+    /// Left because their last delete can be either an expiry or a client's.
+    expired_count: u64,
+    /// Of buckets: left for lack of `--restore-bucket` or `--assume-bytes-exist`.
+    refused_bucket_count: u64,
 }
 
 struct RestoreJob<'a> {
@@ -103,12 +118,16 @@ struct RestoreJob<'a> {
     arguments: &'a RestoreArguments,
     identity: &'a Identity,
     as_of: Timestamp,
+    is_source: bool,
     reader: BackupReader<'a>,
+    /// Of the intervals after gaps, for their relocations.
+    later_readers: Vec<BackupReader<'a>>,
     counts: RefCell<Counts>,
     progress: RefCell<Progress>,
 }
 
 pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Result<()> {
+    let process_start = ProcessStart::read_clocks();
     validate_arguments(&arguments)?;
     let timeout = session.timeout.unwrap_or(DEFAULT_TIMEOUT);
     let session = &Session { client: session.client.with_timeout(timeout), ..session.clone() };
@@ -123,9 +142,14 @@ pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Resu
     Feature::GarbageHolds.check_enabled(placement.cluster_version, "`zonemeta restore`")?;
     let is_source = repeat_request(timeout, async || session.fetch_cluster_id().await).await?
         == identity.source.cluster_id;
+    let watermarks = match is_source {
+        true => Some(Watermarks::fetch(client, timeout, placement.cluster_version, process_start).await?),
+        false => None,
+    };
     let backup = location.read_backup().await?;
     let now = repeat_request(timeout, async || client.list_garbage_holds().await).await?.current_time;
     let interval = backup.select_interval(arguments.as_of, is_source.then_some(now))?;
+    check_clock_leads(&arguments, &interval, watermarks.as_ref().map(Watermarks::find_latest_time), now)?;
     let check_hold = async |restorable_until| {
         if arguments.assume_bytes_exist {
             return Ok(());
@@ -145,6 +169,16 @@ pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Resu
     let as_of = arguments.as_of.unwrap_or(interval.end);
     let verified_by = arguments.verify_own_files.then_some(arguments.processes);
     let reader = BackupReader::verify_files(location, interval, verified_by).await?;
+    let mut later_readers = Vec::new();
+    for later in backup.list_later_intervals(&interval) {
+        match BackupReader::verify_files(location, later, verified_by).await {
+            Ok(reader) => later_readers.push(reader),
+            Err(error) if get_error_code(&error) == Some(ErrorCode::PreconditionFailed) => {
+                print_notice(format_args!("Ignoring the relocations from {} on: {error}", later.start))
+            }
+            Err(error) => return Err(error),
+        }
+    }
     let (counts, progress) = (RefCell::default(), Progress::new(0).into());
     let job = RestoreJob {
         session,
@@ -153,11 +187,16 @@ pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Resu
         arguments: &arguments,
         identity: &identity,
         as_of,
+        is_source,
         reader,
+        later_readers,
         counts,
         progress,
     };
-    let result = if is_source { job.undo_changes(now).await } else { job.load_cluster().await };
+    let result = match &watermarks {
+        Some(watermarks) => job.undo_changes(watermarks).await,
+        None => job.load_cluster().await,
+    };
     let result = async {
         result?;
         // A running backup has extended the time meanwhile.
@@ -165,9 +204,41 @@ pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Resu
             location.read_backup().await?.compute_restorable_until(&interval.generations[0].plan);
         check_hold(restorable_until.max(interval.restorable_until)).await
     };
-    result.await.inspect_err(|_| job.report_interruption())?;
-    job.print_summary(is_source)?;
+    result.await.inspect_err(|_| job.report_interruption(watermarks.as_ref()))?;
+    job.print_summary()?;
     Ok(job.check_completeness()?)
+}
+
+/// Fails if an option names a time at which a shard dated its changes too late. Earlier writes would count as later ones.
+fn check_clock_leads(
+    arguments: &RestoreArguments,
+    interval: &Interval<'_>,
+    shard_time: Option<Timestamp>,
+    now: Timestamp,
+) -> Result<(), Error> {
+    let manifests = interval.generations.iter().flat_map(|generation| &generation.manifests);
+    let mut periods = Vec::from_iter(manifests.flat_map(|manifest| manifest.clock_leads.iter().cloned()));
+    let now = now.max(read_wall_clock());
+    periods.extend(
+        shard_time.filter(|time| time.0 > now.0 + MAX_CLOCK_LEAD_MS).map(|time| interval.end.min(now)..time),
+    );
+    let times = [
+        ("--as-of", arguments.as_of.filter(|&time| time != interval.end)),
+        ("--changed-after", arguments.changed_after),
+        ("--changed-before", arguments.changed_before),
+    ];
+    for (option, time) in times.into_iter().filter_map(|(option, time)| Some((option, time?))) {
+        if let Some(Range { start, end }) =
+            periods.iter().find(|period| period.contains(&time) && !arguments.by_commit_clock)
+        {
+            let message = format!(
+                "{option} is {time}, and a shard's clock was ahead between {start} and {end}, so earlier writes can have a later \
+                 committed_at; expected another time, or one from the change feed with --by-commit-clock"
+            );
+            return Err(Error::new(ErrorCode::PreconditionFailed, message));
+        }
+    }
+    Ok(())
 }
 
 fn validate_arguments(arguments: &RestoreArguments) -> Result<(), Error> {
@@ -179,12 +250,16 @@ fn validate_arguments(arguments: &RestoreArguments) -> Result<(), Error> {
             "--changed-before is {before}; expected a time after --changed-after, {after}"
         )));
     }
-    arguments.bucket.as_deref().map_or(Ok(()), validate_bucket_name)
+    arguments.bucket.iter().chain(&arguments.replaced_buckets).try_for_each(|name| validate_bucket_name(name))
 }
 
 impl RestoreJob<'_> {
     fn get_options(&self) -> Options {
         Options::with_timeout(self.timeout)
+    }
+
+    async fn fetch_time(&self) -> Result<Timestamp> {
+        Ok(repeat_request(self.timeout, async || self.client.list_garbage_holds().await).await?.current_time)
     }
 
     fn is_bucket_selected(&self, name: &str) -> bool {
@@ -225,6 +300,9 @@ impl RestoreJob<'_> {
                 // A process that has finished has set the quota, which the source can have exceeded. This one sets it again.
                 let update = BucketUpdate { quota: Some(Quota::default()), ..BucketUpdate::default() };
                 self.update_bucket(&target.bucket, update).await?;
+            } else if error.code == ErrorCode::RequestExpired {
+                // The local clock can be behind the time below which this restore has expired the request IDs.
+                target.request_id = None;
             } else if !is_transient(&error) {
                 break;
             }
@@ -246,9 +324,17 @@ impl RestoreJob<'_> {
 
     /// Fails if something does not have its state at `as_of`, although no option has excluded it.
     fn check_completeness(&self) -> Result<(), Error> {
-        let Counts { refused_count, revived_count, .. } = *self.counts.borrow();
+        let Counts { refused_count, revived_count, expired_count, refused_bucket_count, .. } =
+            *self.counts.borrow();
         let problems = [
             (refused_count > 0).then(|| format!("{refused_count} keys are not restored, because their puts would undo a relocation")),
+            (expired_count > 0).then(|| format!(
+                "{expired_count} keys are not restored, because a client may have deleted them; if a lifecycle rule has, \
+                 repeat the command with a --changed-before after that"
+            )),
+            (refused_bucket_count > 0).then(|| format!(
+                "{refused_bucket_count} buckets are not restored, for the reasons above"
+            )),
             (revived_count > 0).then(|| format!(
                 "{revived_count} keys did not exist at --as-of, and have an older record, which may name collected bytes; \
                  unless they were imported since, pass --delete-revived"
@@ -262,17 +348,22 @@ impl RestoreJob<'_> {
         }
     }
 
-    fn report_interruption(&self) {
+    fn report_interruption(&self, watermarks: Option<&Watermarks>) {
         let Counts { restored_count, deleted_count, .. } = *self.counts.borrow();
         if !self.arguments.dry_run && restored_count + deleted_count > 0 {
             print_notice(format_args!(
                 "Restored {restored_count} objects and deleted {deleted_count} before the error. To continue, repeat the command with --as-of {}.",
                 self.as_of
             ));
+            if let Some(time) = watermarks.map(|watermarks| Timestamp(watermarks.find_latest_time().0 + 1)) {
+                print_notice(format_args!(
+                    "To keep the writes since its start, pass a --changed-before of at most {time}."
+                ));
+            }
         }
     }
 
-    fn print_summary(&self, is_source: bool) -> Result<()> {
+    fn print_summary(&self) -> Result<()> {
         #[derive(Serialize)]
         struct Summary<'a> {
             as_of: Timestamp,
@@ -290,7 +381,7 @@ impl RestoreJob<'_> {
                 as_of,
                 start_time,
                 end_time,
-                is_in_place: is_source,
+                is_in_place: self.is_source,
                 is_dry_run,
                 counts,
             });
@@ -306,7 +397,7 @@ impl RestoreJob<'_> {
         } = counts;
         let [restored, deleted] =
             if is_dry_run { ["Would restore", "delete"] } else { ["Restored", "deleted"] };
-        if is_source {
+        if self.is_source {
             return print_line(format_args!(
                 "{restored} {restored_count} keys as of {as_of}, and {deleted} {deleted_count}. Left alone: {unchanged_count} with \
                  the same content, {unselected_count} whose last change is outside the selected times, {newer_count} newer ones \

@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use anyhow::Result;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{
-    BlockTable, BucketRecord, CATALOG_BLOCK, FileRecord, Interval, StoredChange, decode_block_table,
-    decompress_block, iter_entries,
+    BlockTable, BucketRecord, CATALOG_BLOCK, ChangeTimes, FileRecord, Interval, StoredChange,
+    decode_block_table, decompress_block, iter_entries,
 };
 use zonemeta_protocol::{Partition, PositionRange};
 
@@ -35,6 +35,7 @@ pub struct BackupReader<'a> {
     /// By the name of a change file.
     block_tables: HashMap<&'a str, BlockTable>,
     pub bucket_records: Vec<BucketRecord>,
+    pub change_times: ChangeTimes,
 }
 
 impl<'a> BackupReader<'a> {
@@ -50,6 +51,7 @@ impl<'a> BackupReader<'a> {
             partitions: Vec::new(),
             block_tables: HashMap::new(),
             bucket_records: Vec::new(),
+            change_times: ChangeTimes::new(),
         };
         for (generation_index, generation) in interval.generations.iter().enumerate() {
             for (texts, manifest) in generation.plan.shares.iter().zip(&generation.manifests) {
@@ -81,9 +83,17 @@ impl<'a> BackupReader<'a> {
             .buffered(CONCURRENT_FILE_COUNT);
         while let Some((name, bytes)) = reads.try_next().await? {
             let table = decode_block_table(name, &bytes)?;
-            if let Some(range) = table.get(&CATALOG_BLOCK) {
+            for (&index, range) in &table {
                 let entries = decompress_block(name, &bytes[range.start as usize..range.end as usize])?;
-                reader.bucket_records.extend(BucketRecord::decode_block(name, &entries)?);
+                if index == CATALOG_BLOCK {
+                    reader.bucket_records.extend(BucketRecord::decode_block(name, &entries)?);
+                    continue;
+                }
+                for change in iter_entries(name, &entries) {
+                    let StoredChange { bucket_id, committed_at: time, .. } = change?;
+                    let times = reader.change_times.entry(bucket_id).or_insert((time, time));
+                    *times = (times.0.min(time), times.1.max(time));
+                }
             }
             reader.block_tables.insert(name, table);
         }

@@ -110,7 +110,12 @@ fn check_fixture(fixture: &Path) {
     }
     let migrated_objects = parse_export_lines(&export_cluster(&cluster), "object");
     upgrade_cluster(&cluster);
-    assert!(parse_export_lines(&export_cluster(&cluster), "object") == migrated_objects);
+    let mut upgraded_objects = parse_export_lines(&export_cluster(&cluster), "object");
+    // Only the format of the new cluster version has them.
+    upgraded_objects
+        .iter_mut()
+        .for_each(|object| _ = object.as_object_mut().unwrap().remove("relocated_bytes"));
+    assert!(upgraded_objects == migrated_objects);
     if objects.iter().all(is_in_the_past) {
         check_new_versions(&client, &migrated_objects);
     }

@@ -1,7 +1,6 @@
 //! Restores in the source cluster.
 
 use super::*;
-use crate::http::merge_fields;
 use crate::process::send_signal;
 
 const KEY_COUNT: u64 = 300;
@@ -123,6 +122,11 @@ fn undo_the_deletion_and_the_recreation_of_buckets_that_are_newer_than_the_scan(
         directory.path().display(),
         proxy.address
     );
+    let other_tenant_contents = read_contents(&cluster);
+    run_line(&cluster, &format!("{restore} --bucket recreated"))
+        .expect_failure(4, "pass --restore-bucket recreated");
+    assert_eq!(read_contents(&cluster), other_tenant_contents);
+    let restore = format!("{restore} --restore-bucket recreated");
     for index in 0..2 {
         run_line(&cluster, &format!("{restore} --process-count 2 --process-index {index}")).expect_success();
     }
@@ -182,37 +186,77 @@ fn replace_no_write_that_arrives_during_a_restore() {
 fn follow_the_relocation_of_a_later_version_and_fail_for_a_key_that_cannot_be_restored() {
     let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
     let (client, location) = (cluster.connect_http(0), directory.path().display());
-    run_line(&cluster, "bucket create history --versioning").expect_success();
-    for key in ["appended", "copied", "relocated"] {
-        put_volume(&client, "history", key, 1);
+    for options in ["photos", "history --versioning"] {
+        run_line(&cluster, &format!("bucket create {options}")).expect_success();
+    }
+    let keys = [("history", "merged"), ("history", "copied"), ("photos", "merged"), ("photos", "appended")];
+    for (bucket, key) in keys.into_iter().chain([("history", "relocated")]) {
+        put_volume(&client, bucket, key, 1);
     }
     run_line(&cluster, &format!("backup {location}")).expect_success();
-    let relocate_key = |key| {
-        let revision = client.get_object("history", key).expect_success()["revision"].clone();
-        let relocation = json!({"if_revision": revision, "locations": build_locations(3)});
-        client.call_on_key("relocate_object", "history", key, relocation).expect_success();
-    };
-    let appended_locations = json!([build_locations(1)[0], build_locations(2)[0]]);
-    for (key, locations) in [("appended", appended_locations), ("copied", build_locations(1))] {
-        client.put_object("history", key, json!({"locations": locations})).expect_version();
-        relocate_key(key);
+    let build_list =
+        |volume_ids: &[u64]| Value::from_iter(volume_ids.iter().map(|&id| build_locations(id)[0].take()));
+    for (bucket, key) in keys {
+        let (put_ids, relocated_ids): (&[u64], &[u64]) = match key {
+            "merged" => (&[1, 2], &[3]),
+            "appended" => (&[1, 2], &[3, 2]),
+            _ => (&[1], &[3]),
+        };
+        let version =
+            client.put_object(bucket, key, json!({"locations": build_list(put_ids)})).expect_version();
+        let relocation = json!({"if_revision": version, "locations": build_list(relocated_ids)});
+        client.call_on_key("relocate_object", bucket, key, relocation).expect_success();
     }
+    run_line(&cluster, &format!("restore {location} --bucket photos"))
+        .expect_failure(4, "Cannot restore \"merged\"");
     let restore = format!("restore {location} --bucket history");
-    run_line(&cluster, &restore).expect_failure(4, "Cannot restore \"appended\"");
-    let record = client.get_object("history", "copied").expect_success();
-    assert_eq!([&record["metadata"], &record["locations"]], [&json!({"origin": "1"}), &build_locations(3)]);
-    assert_eq!(get_volume(&client, "history", "appended"), Some(3));
+    assert_eq!(run_line(&cluster, &restore).expect_json()["restored_count"], 2);
+    // The first version of "merged" in "history" still references volume 1.
+    for ((bucket, key), (volume_id, is_restored)) in
+        keys.into_iter().zip([(1, true), (3, true), (3, false), (3, true)])
+    {
+        let record = client.get_object(bucket, key).expect_success();
+        assert_eq!(record["locations"], build_locations(volume_id), "{bucket}/{key}");
+        assert_eq!(record["metadata"] == json!({"origin": "1"}), is_restored, "{bucket}/{key}");
+    }
 
     // Without the hold, only a lookup finds this relocation.
-    relocate_key("relocated");
-    let hold_id = run_line(&cluster, "admin holds list").expect_json()["holds"][0]["hold_id"].clone();
-    run_line(&cluster, &format!("admin holds release {hold_id} --accept-data-loss")).expect_success();
-    wait_until(|| {
-        let output = run_line(&cluster, &format!("{restore} --prefix relocated --assume-bytes-exist"));
-        if !output.stderr.contains("Looking up every key") {
-            return Err(format!("{output:?}"));
+    relocate_key(&client, "history", "relocated", 3);
+    release_first_hold(&cluster);
+    for is_epoch_later in [false, true] {
+        if is_epoch_later {
+            run_line(&cluster, "admin advance-epoch").expect_success();
+            relocate_key(&client, "history", "relocated", 4);
         }
+        let output = run_line(&cluster, &format!("{restore} --prefix relocated --assume-bytes-exist"));
+        assert!(output.stderr.contains("Looking up every key"), "{output:?}");
         assert_eq!(output.expect_json()["unchanged_count"], 1);
-        Ok(())
-    });
+    }
+}
+
+#[test]
+fn keep_the_settings_of_a_bucket_that_an_earlier_restore_has_recreated() {
+    let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, location) = (cluster.connect_http(0), directory.path().display());
+    let rules = json!([{"prefix": "tmp/", "expire_after_s": 86400}]);
+    let settings = json!({"bucket": "photos", "change_retention_s": 60, "lifecycle_rules": rules, "quota": {"max_objects": 9}});
+    client.call_operation("create_bucket", settings).expect_success();
+    ["u1", "u2"].into_iter().for_each(|key| _ = put_volume(&client, "photos", key, 1));
+    run_line(&cluster, &format!("backup {location}")).expect_success();
+    for line in ["delete photos u1", "delete photos u2", "bucket delete photos"] {
+        run_line(&cluster, line).expect_success();
+    }
+    let restore_key = |key| {
+        assert_eq!(
+            run_line(&cluster, &format!("restore {location} --bucket photos --prefix {key}")).expect_json()["restored_count"],
+            1
+        );
+        run_line(&cluster, "bucket get photos").expect_json()
+    };
+    assert_eq!(restore_key("u1")["change_retention_s"], 60);
+    let update =
+        json!({"bucket": "photos", "change_retention_s": 600, "lifecycle_rules": rules, "quota": {}});
+    client.call_operation("update_bucket", update).expect_success();
+    let expected = run_line(&cluster, "bucket get photos").expect_json();
+    assert_eq!(restore_key("u2"), expected);
 }

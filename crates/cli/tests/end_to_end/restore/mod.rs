@@ -1,8 +1,10 @@
 //! `zonemeta backup` and `zonemeta restore`.
 
+mod concurrent_writes;
 mod fake_s3;
 mod faults;
 mod in_place;
+mod migrations;
 mod recoveries;
 mod refusals;
 mod reports;
@@ -17,7 +19,7 @@ use serde_json::{Value, json};
 
 use crate::backup::{format_source_option, run_line};
 use crate::cluster::DevCluster;
-use crate::http::{HttpClient, get_array, get_string};
+use crate::http::{HttpClient, get_array, get_string, merge_fields};
 use crate::process::{ChildGuard, PROGRAM, wait_until};
 
 /// The entries of `scan_objects` by bucket, key and version.
@@ -49,6 +51,22 @@ fn put_volume(client: &HttpClient, bucket: &str, key: &str, volume_id: u64) -> u
 fn get_volume(client: &HttpClient, bucket: &str, key: &str) -> Option<u64> {
     let response = client.get_object(bucket, key);
     (response.status != 404).then(|| response.expect_success()["locations"][0]["volume_id"].as_u64().unwrap())
+}
+
+fn relocate_key(client: &HttpClient, bucket: &str, key: &str, volume_id: u64) {
+    let revision = client.get_object(bucket, key).expect_success()["revision"].take();
+    let relocation = json!({"if_revision": revision, "locations": build_locations(volume_id)});
+    client.call_on_key("relocate_object", bucket, key, relocation).expect_success();
+}
+
+/// Returns once no shard has the hold.
+fn release_first_hold(cluster: &DevCluster) {
+    let hold_id = run_line(cluster, "admin holds list").expect_json()["holds"][0]["hold_id"].take();
+    run_line(cluster, &format!("admin holds release {hold_id} --accept-data-loss")).expect_success();
+    wait_until(|| {
+        let listing = run_line(cluster, "admin holds list").expect_json();
+        (listing["unconfirmed_shard_count"] == 0).then_some(()).ok_or(listing.to_string())
+    });
 }
 
 /// Returns a time after every finished write, and before every later one.
@@ -172,9 +190,15 @@ fn restore_versions_and_settings_into_an_empty_cluster_with_two_processes_that_r
         (list_garbage_volumes(&target_client, "photos") == [1]).then_some(()).ok_or("no garbage".to_owned())
     });
 
+    run_line(&target, "delete photos between").expect_success();
+    run_line(&target, &format!("{restore} {location}"))
+        .expect_failure(4, "since `admin holds retire-source`");
+    assert_eq!(get_volume(&target_client, "photos", "between"), None);
+
     // A second run appends the changes since the first.
     assert_eq!(run_line(&source, &format!("backup {location}")).expect_json()["is_complete"], true);
-    run_line(&target, &format!("{restore} {location}")).expect_failure(4, "restore into an empty cluster");
+    run_line(&target, &format!("{restore} {location} --assume-bytes-exist"))
+        .expect_failure(4, "restore into an empty cluster");
     run_line(&target, &format!("backup {location}")).expect_failure(2, "has a backup of cluster");
 }
 

@@ -42,14 +42,29 @@ fn restore_into_buckets_whose_deletion_a_recovery_has_lost() {
     let (mut cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
     let (client, location) = (cluster.connect_http(1), directory.path().display());
     let backup = format!("backup {location}");
-    run_lines(&cluster, &["bucket create deleted", "bucket create recreated", &backup]);
+    run_lines(
+        &cluster,
+        &["bucket create deleted", "bucket create recreated", "bucket create revived", &backup],
+    );
+    put_volume(&client, "revived", "key", 1);
     cluster.wait_until_replicated();
     run_lines(&cluster, &["admin verify"]);
 
     kill_first_node(&mut cluster);
-    run_lines(&cluster, &["bucket delete recreated", "bucket create recreated"]);
+    run_lines(
+        &cluster,
+        &[
+            "bucket delete recreated",
+            "bucket create recreated",
+            "delete revived key",
+            "bucket delete revived",
+            &backup,
+        ],
+    );
     let buckets = ["deleted", "recreated"];
-    buckets.into_iter().for_each(|bucket| _ = put_volume(&client, bucket, "key", 1));
+    let put_key =
+        |bucket| client.put_object(bucket, "key", json!({"locations": build_locations(1)})).expect_success();
+    let request_ids = buckets.map(|bucket| put_key(bucket)["request_id"].take());
     let as_of = mark_time();
     run_lines(&cluster, &[&backup, "delete deleted key", "bucket delete deleted", &backup]);
     wipe_two_zones(&mut cluster);
@@ -60,9 +75,20 @@ fn restore_into_buckets_whose_deletion_a_recovery_has_lost() {
     let client = cluster.connect_http(0);
     run_lines(&cluster, &["bucket get deleted"]);
     assert_eq!(buckets.map(|bucket| get_volume(&client, bucket, "key")), [None; 2]);
-    let summary = run_line(&cluster, &format!("restore {location} --as-of {as_of}")).expect_json();
+    let restore = format!("restore {location} --as-of {as_of}");
+    run_line(&cluster, &format!("{restore} --bucket recreated"))
+        .expect_failure(4, "pass --restore-bucket recreated");
+    run_line(&cluster, &format!("{restore} --bucket revived"))
+        .expect_failure(4, "1 keys did not exist at --as-of");
+    let summary =
+        run_line(&cluster, &format!("{restore} --restore-bucket recreated --delete-revived")).expect_json();
+    assert_eq!(get_volume(&client, "revived", "key"), None);
     assert_eq!(summary["restored_count"], 2);
     assert_eq!(buckets.map(|bucket| get_volume(&client, bucket, "key")), [Some(1); 2]);
+    for request_id in request_ids {
+        let response = client.call_operation("get_outcome", json!({"request_id": request_id}));
+        assert_eq!(response.expect_success()["outcome"], "expired");
+    }
 }
 
 #[test]
@@ -157,4 +183,49 @@ fn keep_the_generation_whose_hold_a_recovery_has_lost() {
         &[&backup, &backup, &format!("restore {location} --as-of {as_of} --assume-bytes-exist")],
     );
     assert_eq!(get_volume(&cluster.connect_http(0), "photos", "key"), Some(1));
+}
+
+#[test]
+fn refuse_a_hold_whose_release_a_recovery_has_lost() {
+    let (mut cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, location) = (cluster.connect_http(1), directory.path().display());
+    run_lines(&cluster, &["bucket create photos"]);
+    put_volume(&client, "photos", "key", 1);
+    run_lines(&cluster, &[&format!("backup {location}"), "delete photos key"]);
+    cluster.wait_until_replicated();
+    run_lines(&cluster, &["admin verify"]);
+    kill_first_node(&mut cluster);
+    release_first_hold(&cluster);
+    wipe_two_zones(&mut cluster);
+    cluster.restart_node(0);
+    recover_every_shard(&cluster);
+    cluster.wait_until_replicated();
+    run_line(&cluster, &format!("restore {location}")).expect_failure(4, "was released");
+    assert_eq!(get_volume(&cluster.connect_http(0), "photos", "key"), None);
+}
+
+#[test]
+fn restore_the_locations_of_a_lost_relocation_under_the_hold_of_the_recovery() {
+    let (mut cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, location) = (cluster.connect_http(1), directory.path().display());
+    let keys = ["lost", "later"];
+    run_lines(&cluster, &["bucket create photos"]);
+    keys.iter().for_each(|key| _ = put_volume(&client, "photos", key, 1));
+    cluster.wait_until_replicated();
+    run_lines(&cluster, &["admin verify"]);
+    kill_first_node(&mut cluster);
+    relocate_key(&client, "photos", "lost", 2);
+    run_lines(&cluster, &[&format!("backup {location}")]);
+    wipe_two_zones(&mut cluster);
+    cluster.restart_node(0);
+    recover_every_shard(&cluster);
+    cluster.wait_until_replicated();
+
+    let client = cluster.connect_http(0);
+    client.call_on_key("update_metadata", "photos", "lost", json!({"set": {"tag": "cat"}})).expect_success();
+    relocate_key(&client, "photos", "later", 3);
+    mark_time();
+    let summary = run_line(&cluster, &format!("restore {location}")).expect_json();
+    assert_eq!([&summary["restored_count"], &summary["unchanged_count"]], [1, 1]);
+    assert_eq!(keys.map(|key| get_volume(&client, "photos", key)), [Some(2), Some(3)]);
 }

@@ -130,3 +130,25 @@ fn refuse_a_backup_or_an_export_in_another_cluster_without_the_inventory_or_afte
     run_line(&target, &format!("{restore} --assume-bytes-exist")).expect_success();
     assert!(put_volume(&target.connect_http(0), "photos", "key", 3) > source_version);
 }
+
+#[test]
+fn refuse_a_time_at_which_a_commit_clock_was_ahead() {
+    use zonemeta_backup::{Manifest, decode_document, encode_document};
+    use zonemeta_protocol::Timestamp;
+    let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let location = directory.path().display();
+    run_line(&cluster, &format!("backup {location}")).expect_success();
+    let as_of = mark_time();
+    let time_ms = as_of.as_millisecond() as u64;
+    for path in list_files(&directory.path().join("00000001/progress")) {
+        let mut manifest: Manifest = decode_document("the manifest", &fs::read(&path).unwrap()).unwrap();
+        manifest.add_clock_lead(Timestamp(time_ms)..Timestamp(time_ms + 1));
+        fs::write(path, encode_document(&manifest)).unwrap();
+    }
+    for option in ["--as-of", "--changed-after", "--changed-before"] {
+        let restore = format!("restore {location} {option} {as_of}");
+        run_line(&cluster, &restore).expect_failure(4, "a shard's clock was ahead");
+        run_line(&cluster, &format!("{restore} --by-commit-clock")).expect_success();
+    }
+    run_line(&cluster, &format!("restore {location} --as-of {}", mark_time())).expect_success();
+}

@@ -229,7 +229,7 @@ impl World {
         change_pages: Option<&[ChangePage]>,
     ) -> CheckResult {
         let records = BucketRecord::from_entry(&self.fetch_entry(name)?, Timestamp(0), Timestamp(0));
-        let buckets = resolve_buckets(&records, Timestamp(u64::MAX));
+        let buckets = resolve_buckets(&records, &Default::default(), Timestamp(u64::MAX));
         let Some((bucket_id, bucket)) = buckets.iter().find(|(_, bucket)| bucket.is_restored) else {
             return Ok(());
         };

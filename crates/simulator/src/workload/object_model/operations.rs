@@ -202,7 +202,9 @@ impl Writer<'_> {
             modified_at: Timestamp(self.random.choose_item(&[1, 2 * ORIGIN_WALL_MS])),
             content: if is_delete_marker { ObjectContent::default() } else { self.generate_content() },
         };
-        Mutation::Import(ImportedVersion { record, is_delete_marker, restore_deleted: true }.into())
+        Mutation::Import(
+            ImportedVersion { record, is_delete_marker, restore_deleted: true, ..Default::default() }.into(),
+        )
     }
 
     fn generate_content(&mut self) -> ObjectContent {

@@ -58,7 +58,8 @@ impl Pass {
         let continuation_token = self.continuation_token.clone();
         Some(match &self.kind {
             PassKind::Scan { volume_ids } => {
-                let filter = ObjectFilter { volume_ids: volume_ids.clone(), sealed_at: None };
+                let filter =
+                    ObjectFilter { volume_ids: volume_ids.clone(), sealed_at: None, ..Default::default() };
                 Operation::ScanObjects(Box::new(ScanObjects {
                     partition,
                     filter,
@@ -96,8 +97,18 @@ impl Pass {
 }
 
 fn convert_version(entry: &ScanEntry) -> Option<ObjectVersion> {
-    let ScanItem::Version { is_latest, is_delete_marker, record } = entry.item.clone() else { return None };
-    Some(ObjectVersion { key: entry.key.clone(), is_latest, is_delete_marker, has_content: true, record })
+    let ScanItem::Version { is_latest, is_delete_marker, record, relocated_bytes } = entry.item.clone()
+    else {
+        return None;
+    };
+    Some(ObjectVersion {
+        key: entry.key.clone(),
+        is_latest,
+        is_delete_marker,
+        has_content: true,
+        record,
+        relocated_bytes,
+    })
 }
 
 impl ModelBucket {
@@ -233,9 +244,12 @@ impl World {
             .uploads
             .iter()
             .flat_map(|(upload, parts)| parts.iter().map(|part| (&upload.key, upload.upload_id, part)));
-        if !parts.eq(expected_parts)
-            || Vec::from_iter(entries.iter().filter_map(convert_version)) != contents.versions
-        {
+        // This scan does not ask for the fingerprints, which a listing includes.
+        let versions = contents
+            .versions
+            .iter()
+            .map(|version| ObjectVersion { relocated_bytes: Default::default(), ..version.clone() });
+        if !parts.eq(expected_parts) || !entries.iter().filter_map(convert_version).eq(versions) {
             return Err(format!("the final scan returned {entries:?}; expected {contents:?}"));
         }
         Ok(())

@@ -1,0 +1,18 @@
+# A restored bucket answered `not_committed` for writes that it had restored
+
+**Found by** an independent model-run test.
+
+**Symptom.** After a restore or an import, 100 of 100 lookups of committed request IDs returned `not_committed`, on which an application deletes the bytes. Repeated requests were applied again.
+
+**Cause.** Outcomes are not copied, and a shard takes a missing outcome as proof.
+
+**Fix.** A bucket that is created with `is_restored` gets the catalog's bound for purged buckets, which clients of every release obey. Cached entries would miss a later change of that bound.
+So an import into an existing bucket, and a restore of a bucket that a recovery has lost, [store the time](../../crates/cli/src/backup/outcomes.rs) in each shard's descriptor. An earlier ID is then `expired` unless it has committed there.
+
+**Wrong guess.** The controller first inferred a restore from a high `version_floor`, which would have covered callers of `import_object`. The simulator reported premature expiries in its ordinary buckets with a floor.
+
+**Cost.** A write whose ID predates the import gets `request_expired`. An import into an existing bucket waits 0.5 s for the writes in flight.
+
+**Not covered.** `import_object` alone, an existing bucket at cluster version 6, and an ID that was ahead of the clock by more than the time until the restore.
+
+**Tests.** [`migrations.rs`](../../crates/cli/tests/end_to_end/restore/migrations.rs) and `restore_into_buckets_whose_deletion_a_recovery_has_lost`.
