@@ -35,7 +35,7 @@ use zonemeta_storage::{
 };
 
 use crate::keys::Bounds;
-pub use crate::manifest::is_manifest_readable;
+pub use crate::manifest::count_unlisted_tables;
 pub use crate::options::EngineOptions;
 pub use crate::pacing::{SharedScheduler, lower_thread_priority, start_slice};
 use crate::reader::Reader;

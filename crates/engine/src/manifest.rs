@@ -20,7 +20,7 @@ use zonemeta_storage::{BLOCK_BYTES, FileSystem, MANIFEST_COPY_NAME, StorageError
 use crate::keys::Bounds;
 use crate::layout::{Layout, Partition, Run, limit_garbage_bytes};
 use crate::local_rows::LocalRows;
-use crate::table::{Table, TableDescriptor, get_table_path};
+use crate::table::{Table, TableDescriptor, get_table_path, parse_table_name};
 use crate::transfer::{ChangeHistory, Staging, TombstoneSizes};
 
 pub const MANIFEST_NAME: &str = "manifest";
@@ -123,9 +123,14 @@ fn read_intact_contents(fs: &dyn FileSystem, path: &Path) -> StorageResult<(Vec<
     Err(error)
 }
 
-/// Returns false if an engine in `directory` would open from its manifest's copy, or not at all.
-pub fn is_manifest_readable(fs: &dyn FileSystem, directory: &Path) -> bool {
-    read_intact_contents(fs, &directory.join(MANIFEST_NAME)).is_ok()
+/// Returns `None` if the manifest in `directory` is intact. Otherwise returns the number of tables that are newer than all
+/// those of its copy, which release 0.3.0 does not update.
+pub fn count_unlisted_tables(fs: &dyn FileSystem, directory: &Path) -> Option<usize> {
+    read_intact_contents(fs, &directory.join(MANIFEST_NAME)).err()?;
+    let tables = Manifest::load(fs, directory).map_or_else(|_| Vec::new(), |manifest| manifest.tables);
+    let (max_id, names) =
+        (tables.iter().map(|table| table.id).max(), fs.list_directory(directory).unwrap_or_default());
+    Some(names.iter().filter(|name| parse_table_name(name) > max_id).count())
 }
 
 /// Pads `contents`, adds the checksums, and replaces both files.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use zonemeta_engine::{EngineOptions, TieredEngine, is_manifest_readable};
+use zonemeta_engine::{EngineOptions, TieredEngine, count_unlisted_tables};
 use zonemeta_node::{Disk, Salvage, read_superseded_file};
 use zonemeta_protocol::{CatalogEntry, ClusterId};
 use zonemeta_storage::memory::MemoryFileSystem;
@@ -17,6 +17,8 @@ pub struct SalvageSource {
     pub salvage: Salvage,
     pub cluster_id: Option<ClusterId>,
     pub catalog: Vec<CatalogEntry>,
+    /// The table files whose rows are omitted, because no readable manifest lists them.
+    pub unlisted_table_count: usize,
     /// Limits of the result that the report does not count.
     pub problems: Vec<String>,
     _lock: Option<File>,
@@ -27,11 +29,19 @@ impl SalvageSource {
     pub fn open(path: &Path, includes_unconfirmed: bool) -> anyhow::Result<SalvageSource> {
         let (path, mut problems) = (path.canonicalize()?, Vec::new());
         let (data_directory, lock, salvage);
+        let mut unlisted_table_count = 0;
         if path.is_dir() {
             let disk_directory = find_disk_directory(&path)?;
             data_directory = disk_directory.join("..");
             lock = Some(lock_directory("data_directory", &data_directory).context("stop the node first")?);
             salvage = open_disk_directory(&disk_directory, includes_unconfirmed, &mut problems)?;
+            if let Some(count) = count_unlisted_tables(&OsFileSystem, &disk_directory.join("engine")) {
+                // The current cluster version proves nothing about a directory that was abandoned earlier.
+                problems.push(
+                    "the manifest is unreadable, and its copy omits any rows that release 0.3.0 wrote after a rollback".into(),
+                );
+                unlisted_table_count = count;
+            }
         } else {
             ensure!(
                 includes_unconfirmed,
@@ -47,7 +57,7 @@ impl SalvageSource {
             })
             .unwrap_or_default();
         let cluster_id = Disk::read_cluster_id(&OsFileSystem, &data_directory);
-        Ok(SalvageSource { salvage, cluster_id, catalog, problems, _lock: lock })
+        Ok(SalvageSource { salvage, cluster_id, catalog, unlisted_table_count, problems, _lock: lock })
     }
 }
 
@@ -80,13 +90,6 @@ fn open_disk_directory(
         Err(error) if !matches!(error, StorageError::UnsupportedFormat(_)) => {
             problems.push(format!("the engine is unreadable, so only the log was read: {error}"));
             open_empty_engine()?
-        }
-        // The current cluster version proves nothing about a directory that was abandoned earlier.
-        Ok(salvage) if !is_manifest_readable(&OsFileSystem, &directory.join("engine")) => {
-            problems.push(
-                "the manifest is unreadable, and its copy omits any rows that release 0.3.0 wrote after a rollback".into(),
-            );
-            salvage
         }
         result => result?,
     };

@@ -6,7 +6,7 @@ use std::io::{BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use zonemeta_protocol::{BucketId, CatalogEntry, RecoveryEpoch};
 use zonemeta_server::SalvageSource;
 use zonemeta_storage::OsFileSystem;
@@ -40,6 +40,21 @@ pub fn salvage_objects(arguments: &SalvageArguments, is_json: bool) -> Result<()
         writer.flush().and_then(|()| writer.get_ref().sync_all()).and_then(|()| OsFileSystem.sync_name(path));
     sync_result.with_context(|| format!("cannot write {path:?}"))?;
 
+    print_report(arguments, &source, object_count, is_json)?;
+    let table_count = source.unlisted_table_count;
+    ensure!(
+        table_count == 0,
+        "{path:?} is valid, but omits the rows of {table_count} table files that no readable manifest lists; salvage another replica too"
+    );
+    Ok(())
+}
+
+fn print_report(
+    arguments: &SalvageArguments,
+    source: &SalvageSource,
+    object_count: u64,
+    is_json: bool,
+) -> Result<()> {
     let report = source.salvage.report;
     if is_json {
         return print_json(&serde_json::json!({
@@ -47,6 +62,7 @@ pub fn salvage_objects(arguments: &SalvageArguments, is_json: bool) -> Result<()
             "log_gap_count": report.log_gap_count,
             "damaged_range_count": report.damaged_range_count,
             "unconfirmed_entry_count": report.unconfirmed_entry_count,
+            "unlisted_table_count": source.unlisted_table_count,
             "problems": source.problems,
         }));
     }

@@ -28,7 +28,10 @@ fn run_salvage(source: &Path, path: &Path, flags: &[&str]) -> CommandOutput {
 }
 
 fn salvage_objects(source: &Path, path: &Path, flags: &[&str]) -> (Value, Vec<String>) {
-    (run_salvage(source, path, flags).expect_json(), list_object_lines(&fs::read_to_string(path).unwrap()))
+    let output = run_salvage(source, path, flags);
+    let report: Value = serde_json::from_str(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    assert_eq!(output.exit_code, Some(i32::from(report["unlisted_table_count"] != 0)), "{output:?}");
+    (report, list_object_lines(&fs::read_to_string(path).unwrap()))
 }
 
 fn list_paths(directory: &Path) -> Vec<PathBuf> {
@@ -82,6 +85,12 @@ fn salvage_abandoned_and_damaged_disks_without_changing_them() {
     let (report, objects) = salvage_objects(&disk, &path, &[]);
     assert!(objects == expected && report["problems"].to_string().contains("after a rollback"), "{report}");
     assert_eq!(list_files(), files);
+    // As if release 0.3.0 had flushed it, which leaves the manifest's copy outdated.
+    let newer_table = disk.join("engine/0000099999.table");
+    fs::copy(find_first_large_table(&data_directory).unwrap(), &newer_table).unwrap();
+    let table_count = salvage_objects(&disk, &path, &[]).0["unlisted_table_count"].as_u64();
+    assert_eq!(table_count, report["unlisted_table_count"].as_u64().map(|count| count + 1));
+    fs::remove_file(newer_table).unwrap();
 
     let target = DevCluster::start(3);
     let arguments = [
@@ -109,6 +118,7 @@ fn salvage_abandoned_and_damaged_disks_without_changing_them() {
     fs::remove_file(disk.join("engine/manifest-copy")).unwrap();
     let (report, logged_count) = salvage_subset();
     assert!(report["problems"].to_string().contains("only the log") && logged_count > 20, "{report}");
+    assert_ne!(report["unlisted_table_count"], 0);
     flip_bit(&list_paths(&disk.join("log"))[0], |_| 50);
     let (report, object_count) = salvage_subset();
     assert!(report["log_gap_count"] == 1 && object_count + 2 >= logged_count, "{report}");
