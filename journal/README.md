@@ -5,6 +5,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 
 - [Admission control](admission.md)
 - [Applications that repeat every failed call](application-retries.md)
+- [Manifests that cannot regress](backup-manifests.md)
 - [Backup and restore](backup.md)
 - [Measuring the baseline](baseline.md)
 - [Batching requests, frames and log writes](batching.md)
@@ -34,6 +35,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Bytes per record, and data beyond memory](density.md)
 - [Dropping cluster version 5](dropping-version-5.md)
 - [Finding hot keys and slow requests](diagnosis.md)
+- [Two processes of one node](duplicate-processes.md)
 - [The state engine](engine.md)
 - [The unbatched path](event-loop.md)
 - [Failover with slow disks, gray failures and restarts](failover.md)
@@ -49,7 +51,9 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [The I/O scheduler](io-scheduler.md)
 - [Running hundreds of real nodes](large-clusters.md)
 - [One small file disabled the last intact rows](last-intact-rows.md)
+- [Retries that keep the attempt in progress](late-answers.md)
 - [The latency tail of `production.toml`](latency-tail.md)
+- [Leaders without support](leaders-without-support.md)
 - [Measuring the goals of 0.4.0 on nine nodes](nine-node-measurements.md)
 - [Processor time of a survivor](survivor-cpu.md)
 - [Shedding the leaders of an overloaded node](leader-shedding.md)
