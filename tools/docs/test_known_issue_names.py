@@ -14,7 +14,7 @@ def list_documented_names():
 
 def list_test_names():
     rust_source = "".join(path.read_text() for path in (ROOT / "crates").rglob("*.rs"))
-    python_source = (ROOT / "tools/known_issues/test_known_issues.py").read_text()
+    python_source = "".join(path.read_text() for path in (ROOT / "tools/known_issues").glob("test_known_*.py"))
     return [
         *re.findall(r"#\[(?:tokio::)?test\b.*\n(?:\s*#.*\n)*\s*(?:async )?fn (\w+)", rust_source),
         *re.findall(r'(?:def test_|"\w+/)(\w+)', python_source),

@@ -147,3 +147,12 @@ async fn reject_calls_beyond_the_limit_and_answer_the_others_before_a_stop() {
     assert_eq!(status.code(), Code::Unavailable);
     assert_eq!(status.metadata().get("zonemeta-error-code").unwrap(), "retry_later");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the stream has ended")]
+async fn known_issue_end_stream_at_refused_call_zero() {
+    let mut stream = CallStream::open(&get_shared_cluster().nodes[0].http_address).await;
+    let oversized = PutObjectRequest { checksum: vec![0; 5 << 20], ..build_put("photos", "key") };
+    stream.send_call(0, Request::PutObject(oversized));
+    stream.responses.message().await.expect("the stream has ended");
+}
