@@ -51,4 +51,5 @@ pub use superseded_file::{SUPERSEDED_DIRECTORY_NAME, SUPERSEDED_FILE_EXTENSION, 
 pub use unreadable_disk::{SourceVerifier, can_rebuild_node};
 pub use worker::{Worker, WorkerStatistics};
 pub use worker_assignment::WorkerAssignment;
+pub use zonemeta_replication::row_keys::POSITION_FAMILIES;
 pub use zonemeta_replication::{BootMarker, ReplicationSettings, find_running_shard};

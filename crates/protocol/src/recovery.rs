@@ -49,6 +49,12 @@ pub struct ReplicaInspection {
     /// For a replica of the controller: the version of its applied catalog.
     #[serde(default, with = "codec::tagged_only")]
     pub catalog_version: u64,
+    /// The first spans of row keys that the node knows to be damaged.
+    #[serde(default, with = "codec::tagged_only")]
+    pub damaged_spans: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Whether a recovery has started the replica, and it cannot give any voter a snapshot. It has read all its rows since.
+    #[serde(default, with = "codec::tagged_only")]
+    pub is_blocked_by_damage: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +99,9 @@ pub struct RecoveryOrder {
     /// node has them all.
     #[serde(default, with = "codec::tagged_only")]
     pub staged_entry_count: usize,
+    /// For an object shard: the rows to give up, as far as they are still damaged.
+    #[serde(default, with = "codec::tagged_only")]
+    pub erased_spans: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
 /// Like [`RecoveryOrder`] for a shard without a complete replica. It starts from the rows that the node had before it

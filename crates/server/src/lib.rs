@@ -31,3 +31,4 @@ pub use config::{
 pub use lifecycle::startup::run_node;
 pub use proxy::{ProxyConfig, run_proxy};
 pub use salvage::SalvageSource;
+pub use zonemeta_node::POSITION_FAMILIES;

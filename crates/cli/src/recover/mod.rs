@@ -16,8 +16,8 @@ use zonemeta_client::recovery::{
     fetch_whole_map,
 };
 use zonemeta_protocol::{
-    ClusterMap, Error, ErrorCode, NodeId, NodeInfo, Operation, Output, Position, RecoveryEpoch, Reply,
-    RequestBody, ShardId,
+    ClusterMap, Error, ErrorCode, NodeId, NodeInfo, Operation, Output, Position, RecoveryEpoch,
+    ReplicaInspection, Reply, RequestBody, ShardId,
 };
 use zonemeta_provisioning::{Inventory, LockedInventory};
 
@@ -35,7 +35,7 @@ const MIN_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_SHARD_COUNT: usize = 8;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(group = clap::ArgGroup::new("mode").required(true))]
 pub struct RecoverArguments {
     /// Recover only these shards, and restart each empty if no node has its rows; 0 is the controller [default: every shard without a leader]
@@ -67,28 +67,21 @@ struct ClusterPlan {
     /// The shards of earlier recoveries, unless the command names one.
     recovered_shards: Vec<(ShardId, Position)>,
     nodes: Vec<NodeInfo>,
-    /// Its lock excludes a second command until this one ends.
-    inventory_file: LockedInventory,
 }
 
 pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> Result<()> {
     if !arguments.announce_node.is_empty() {
         return announcement::announce_nodes(session, &arguments.announce_node).await;
     }
-    let ClusterPlan { decisions, recovered_shards, nodes, mut inventory_file } =
-        prepare_recovery(session, arguments).await?;
-    let finish_shard = async |(shard_id, decision): (_, Result<_, String>)| {
-        let outcome = match decision {
-            Ok(decision) => execute_decision(session, decision, arguments.dry_run)
-                .await
-                .map_err(|error| error.to_string()),
-            Err(error) => Err(error),
-        };
-        ShardReport::new(shard_id, outcome.unwrap_or_else(|error| Outcome::Failed { error }))
-    };
+    // Its lock excludes a second command until this one ends.
+    let mut inventory_file = session.lock_inventory().await?;
+    let ClusterPlan { decisions, recovered_shards, nodes } =
+        prepare_recovery(session, arguments, &mut inventory_file).await?;
     let has_earlier_recovery = !recovered_shards.is_empty();
-    let mut reports: Vec<_> =
-        stream::iter(decisions).map(finish_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
+    let mut reports = execute_decisions(session, decisions, arguments.dry_run).await;
+    if let Err(error) = recover_damaged_shards(session, arguments, &mut inventory_file, &mut reports).await {
+        print_notice(format_args!("The damaged rows were not erased ({error:#})."));
+    }
     // The controller and the object shards wait for each other.
     let timeout = if arguments.dry_run { Duration::ZERO } else { RECONCILIATION_TIMEOUT };
     let finish_report = async |report: &mut ShardReport| {
@@ -196,10 +189,13 @@ pub async fn fetch_map(session: &Session) -> Result<ClusterMap, Error> {
 }
 
 /// Plans the shards. Unless this is a dry run, it also takes an epoch and stops them.
-async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Result<ClusterPlan> {
-    let mut inventory_file = session.lock_inventory().await?;
+async fn prepare_recovery(
+    session: &Session,
+    arguments: &RecoverArguments,
+    inventory_file: &mut LockedInventory,
+) -> Result<ClusterPlan> {
     let destroyed_ids = Vec::from_iter(arguments.destroyed_node.iter().copied().map(NodeId));
-    let mut updated = inventory_file.clone();
+    let mut updated = Inventory::clone(inventory_file);
     updated.declare_destroyed_nodes(&destroyed_ids).context("invalid --destroyed-node")?;
     let inventory = summarize_inventory(&updated);
     let node_ids = connect_nodes(session, inventory_file.list_active_nodes()).await?;
@@ -248,7 +244,7 @@ async fn prepare_recovery(session: &Session, arguments: &RecoverArguments) -> Re
         }
     }
     let recovered_shards = if shard_ids.is_empty() { planner.list_recovered_shards() } else { Vec::new() };
-    Ok(ClusterPlan { decisions, recovered_shards, nodes: planner.get_map().nodes.clone(), inventory_file })
+    Ok(ClusterPlan { decisions, recovered_shards, nodes: planner.get_map().nodes.clone() })
 }
 
 fn summarize_inventory(inventory: &Inventory) -> RecoveryInventory {
@@ -277,6 +273,46 @@ async fn connect_nodes(session: &Session, inventory_nodes: Vec<NodeInfo>) -> Res
     Ok(node_ids)
 }
 
+async fn execute_decisions(
+    session: &Session,
+    decisions: Vec<ShardDecision>,
+    is_dry_run: bool,
+) -> Vec<ShardReport> {
+    let finish_shard = async |(shard_id, decision): ShardDecision| {
+        let outcome = match decision {
+            Ok(decision) => {
+                execute_decision(session, decision, is_dry_run).await.map_err(|error| error.to_string())
+            }
+            Err(error) => Err(error),
+        };
+        ShardReport::new(shard_id, outcome.unwrap_or_else(|error| Outcome::Failed { error }))
+    };
+    stream::iter(decisions).map(finish_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await
+}
+
+/// Recovers the object shards with [`Outcome::Damaged`] once more, which erases their damaged rows.
+async fn recover_damaged_shards(
+    session: &Session,
+    arguments: &RecoverArguments,
+    inventory_file: &mut LockedInventory,
+    reports: &mut [ShardReport],
+) -> Result<()> {
+    let damaged = reports.iter().filter(|report| matches!(report.outcome, Outcome::Damaged(_)));
+    let shard_ids =
+        Vec::from_iter(damaged.map(|report| report.shard_id.0).filter(|&id| id != ShardId::CONTROLLER.0));
+    if shard_ids.is_empty() {
+        return Ok(());
+    }
+    let arguments = RecoverArguments { shard: shard_ids, ..arguments.clone() };
+    let decisions = prepare_recovery(session, &arguments, inventory_file).await?.decisions;
+    for second in execute_decisions(session, decisions, false).await {
+        if let Some(report) = reports.iter_mut().find(|report| report.shard_id == second.shard_id) {
+            report.merge_second_outcome(second.outcome);
+        }
+    }
+    Ok(())
+}
+
 async fn execute_decision(
     session: &Session,
     decision: RecoveryDecision,
@@ -294,22 +330,31 @@ async fn execute_decision(
     for body in plan.build_requests() {
         call_node(session, plan.survivor, body).await?;
     }
-    let is_serving = wait_for_service(session, plan.survivor, plan.order.shard_id).await;
-    Ok(if is_serving { Outcome::Reconciling(summary) } else { Outcome::Copying(summary) })
+    Ok(match wait_for_service(session, plan.survivor, plan.order.shard_id).await {
+        Some(replica) if replica.is_serving => Outcome::Reconciling(summary),
+        Some(_) => Outcome::Damaged(summary),
+        None => Outcome::Copying(summary),
+    })
 }
 
-async fn wait_for_service(session: &Session, survivor: NodeId, shard_id: ShardId) -> bool {
+/// Returns the survivor's replica once it serves or is blocked by damage.
+async fn wait_for_service(
+    session: &Session,
+    survivor: NodeId,
+    shard_id: ShardId,
+) -> Option<ReplicaInspection> {
     let deadline = Instant::now() + SERVICE_TIMEOUT;
     while Instant::now() < deadline {
         let reply = call_node(session, survivor, RequestBody::InspectReplica { shard_id }).await;
         if let Ok(Reply::Inspection(node)) = reply
-            && node.replica.is_some_and(|replica| replica.is_serving)
+            && let Some(replica) =
+                node.replica.filter(|replica| replica.is_serving || replica.is_blocked_by_damage)
         {
-            return true;
+            return Some(replica);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    false
+    None
 }
 
 #[cfg(test)]

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use serde::Serialize;
 use zonemeta_client::recovery::RecoveryPlan;
-use zonemeta_protocol::{NodeId, Position, ShardId};
+use zonemeta_protocol::{NodeId, Position, PositionRange, ShardId};
+use zonemeta_server::POSITION_FAMILIES;
 
 use crate::backup::format_range;
 use crate::output::{escape_message, print_json, print_line, print_notice};
@@ -37,6 +38,9 @@ pub struct Plan {
     /// With `is_empty`: the value for `--range` of `zonemeta import`.
     #[serde(skip_serializing_if = "Option::is_none")]
     range: Option<String>,
+    /// The ranges in which the survivor had damaged rows, which the recovery erases.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    erased_ranges: Vec<String>,
     voters: Vec<NodeId>,
     /// Shards that were split from this one and have no replica of their own.
     children: Vec<ShardId>,
@@ -54,6 +58,8 @@ pub enum Outcome {
     Planned(Plan),
     /// Recovered, but no second zone has the snapshot yet.
     Copying(Plan),
+    /// Recovered, but damaged rows keep every snapshot from completing.
+    Damaged(Plan),
     /// Recovered and copied, but the shards and the catalog do not agree yet.
     Reconciling(Plan),
     Recovered(Plan),
@@ -75,6 +81,15 @@ pub struct ShardReport {
     pub outcome: Outcome,
 }
 
+/// Returns the positions of a span of row keys, unless it has only rows of the shard itself.
+fn find_position_range((start, end): &(Vec<u8>, Vec<u8>)) -> Option<PositionRange> {
+    let [start, end] = [start, end].map(|key| {
+        let (_, position) = key.split_first().filter(|(family, _)| POSITION_FAMILIES.contains(family))?;
+        Some(Position(position.to_vec().into()))
+    });
+    Some(PositionRange { start: start?, end: end? })
+}
+
 impl Plan {
     pub fn new(plan: &RecoveryPlan) -> Plan {
         let &RecoveryPlan { survivor, ref start, ref order, is_empty, .. } = plan;
@@ -85,6 +100,12 @@ impl Plan {
             last_log_index: order.last_index,
             unconfirmed_entry_count: order.last_entry.1.saturating_sub(order.last_index),
             unverified_ranges: plan.ranges.iter().map(format_range).collect(),
+            erased_ranges: order
+                .erased_spans
+                .iter()
+                .filter_map(find_position_range)
+                .map(|range| format_range(&range))
+                .collect(),
             is_empty,
             range: plan.find_empty_range().map(format_range),
             voters: [survivor].into_iter().chain(order.other_voters.iter().map(|&(id, _)| id)).collect(),
@@ -115,12 +136,28 @@ impl ShardReport {
     }
 
     pub fn is_failure(&self) -> bool {
-        matches!(self.outcome, Outcome::NoSurvivor | Outcome::Failed { .. })
+        matches!(self.outcome, Outcome::NoSurvivor | Outcome::Damaged(_) | Outcome::Failed { .. })
+    }
+
+    /// Takes the result of the recovery that follows [`Outcome::Damaged`]. The first one has decided what else is lost.
+    pub fn merge_second_outcome(&mut self, mut outcome: Outcome) {
+        if let Outcome::Damaged(first) = &self.outcome
+            && let Outcome::Copying(plan) | Outcome::Damaged(plan) | Outcome::Reconciling(plan) = &mut outcome
+        {
+            *plan = Plan {
+                erased_ranges: plan.erased_ranges.clone(),
+                voters: plan.voters.clone(),
+                ..first.clone()
+            };
+            self.outcome = outcome;
+        }
     }
 
     pub fn is_executed(&self) -> bool {
-        matches!(self.outcome, Outcome::Copying(_) | Outcome::Reconciling(_) | Outcome::Recovered(_))
-            || self.is_earlier_recovery()
+        matches!(
+            self.outcome,
+            Outcome::Copying(_) | Outcome::Damaged(_) | Outcome::Reconciling(_) | Outcome::Recovered(_)
+        ) || self.is_earlier_recovery()
     }
 
     fn is_earlier_recovery(&self) -> bool {
@@ -131,6 +168,7 @@ impl ShardReport {
         match &self.outcome {
             Outcome::Planned(plan)
             | Outcome::Copying(plan)
+            | Outcome::Damaged(plan)
             | Outcome::Reconciling(plan)
             | Outcome::Recovered(plan) => Some(plan),
             _ => None,
@@ -162,6 +200,15 @@ impl ShardReport {
                     "copying after its restart {}; it serves once a second zone has its snapshot",
                     plan.format_source()
                 )
+            }
+            Outcome::Damaged(plan) => {
+                let remedy = match self.shard_id {
+                    ShardId::CONTROLLER => {
+                        "the controller needs every row, so restore a backup into a new cluster"
+                    }
+                    _ => "repeat the command to erase them",
+                };
+                format!("blocked by damaged rows after its restart {}; {remedy}", plan.format_source())
             }
             Outcome::Reconciling(plan) => {
                 format!(
@@ -211,6 +258,11 @@ pub fn print_reports(session: &Session, mut reports: Vec<ShardReport>) -> Result
         print_line(format_args!(
             "\nAfter the restart, restore the shard's objects from an export:\n\n  \
              zonemeta import FILE --restore-deleted --range {range}"
+        ))?;
+    }
+    for range in reports.iter().filter_map(ShardReport::find_plan).flat_map(|plan| &plan.erased_ranges) {
+        print_line(format_args!(
+            "\nLost to a damaged block: the objects, versions, uploads or garbage in range {range}"
         ))?;
     }
     if reports.iter().all(ShardReport::is_earlier_recovery) {

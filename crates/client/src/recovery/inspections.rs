@@ -21,7 +21,18 @@ impl NodeInspections {
     pub fn has_quorum(&self, fences: &RecoveryFences) -> bool {
         let mut replicas =
             self.iter_complete_replicas().filter(|(_, replica)| !fences.is_stopped(&replica.descriptor));
-        replicas.any(|(_, replica)| replica.is_serving || self.is_electable(replica))
+        replicas.any(|(_, replica)| {
+            replica.is_serving || self.is_electable(replica) && !self.must_erase_rows(replica)
+        })
+    }
+
+    /// Whether `replica` can never commit, and no other voter has its rows. The controller cannot do without any row.
+    pub fn must_erase_rows(&self, replica: &ReplicaInspection) -> bool {
+        let era = replica.descriptor.get_era();
+        replica.is_blocked_by_damage
+            && replica.descriptor.id != ShardId::CONTROLLER
+            && self.iter_complete_replicas().filter(|(_, other)| other.descriptor.get_era() == era).count()
+                == 1
     }
 
     fn is_electable(&self, candidate: &ReplicaInspection) -> bool {
@@ -55,9 +66,10 @@ impl NodeInspections {
         }
     }
 
-    /// Returns the complete replica with the most advanced log.
+    /// Returns the complete replica with the most advanced log, and among those an intact one.
     pub fn find_survivor(&self) -> Option<(NodeId, &ReplicaInspection)> {
-        self.iter_complete_replicas().max_by_key(|(_, replica)| replica.last_entry)
+        self.iter_complete_replicas()
+            .max_by_key(|(_, replica)| (replica.last_entry, replica.damaged_spans.is_empty()))
     }
 
     /// Returns the last entry of `survivor` that is known to be committed. A log that ends in the same term is a prefix of its.
@@ -140,6 +152,20 @@ mod tests {
     ) -> NodeInspections {
         update(inspections.0.get_mut(&NodeId(2)).unwrap());
         inspections
+    }
+
+    #[test]
+    fn prefer_intact_survivor_and_recover_only_copy_that_damage_blocks() {
+        let add_damage = |node: &mut NodeInspection| {
+            let replica = node.replica.as_mut().unwrap();
+            (replica.damaged_spans, replica.is_blocked_by_damage) = (vec![(vec![2], vec![3])], true);
+            replica.descriptor.id = ShardId(1);
+        };
+        let beside_copy = update_second_node(build_inspections(&[(1, Some(5)), (2, Some(5))]), add_damage);
+        assert_eq!(beside_copy.find_survivor().unwrap().0, NodeId(1));
+        assert!(!beside_copy.must_erase_rows(beside_copy.0[&NodeId(2)].replica.as_ref().unwrap()));
+        let alone = update_second_node(build_inspections(&[(1, None), (2, Some(5))]), add_damage);
+        assert!(!alone.has_quorum(&Default::default()));
     }
 
     #[test]

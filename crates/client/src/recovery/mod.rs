@@ -324,6 +324,9 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             plan.staged_pages = pages.collect();
             order.staged_entry_count = plan.staged_pages.iter().map(Vec::len).sum();
         }
+        if inspections.must_erase_rows(replica) {
+            order.erased_spans.clone_from(&replica.damaged_spans);
+        }
         order.last_index = inspections.find_commit_index(replica);
         (order.replica_id, order.last_entry) = (replica.replica_id, replica.last_entry);
         // Up to here, the survivor of a child has newer rows, also for the splits that it has missed itself.
@@ -431,6 +434,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             missed_splits: Vec::new(),
             catalog_entries: Vec::new(),
             staged_entry_count: 0,
+            erased_spans: Vec::new(),
         };
         let start = mapped.range.start.clone();
         Ok(Box::new(RecoveryPlan {

@@ -88,6 +88,7 @@ fn build_order_of_epoch(
         missed_splits: Vec::new(),
         catalog_entries: Vec::new(),
         staged_entry_count: 0,
+        erased_spans: if replica.is_blocked_by_damage { replica.damaged_spans } else { Vec::new() },
     }
 }
 
@@ -834,4 +835,31 @@ fn keep_rows_of_missed_split_when_recovery_replaces_parent() {
     let query =
         Box::new(OldRowsOrder { descriptor, other_voters: None, is_empty: false, deletions: Vec::new() });
     assert_eq!(cluster.call_worker(third, RequestBody::RecoverOldRows(query)), Ok(Reply::Done));
+}
+
+/// Only a scan finds the second damaged key, because a snapshot stops at the first.
+#[test]
+fn serve_intact_keys_after_second_recovery_of_damaged_survivor() {
+    let (mut cluster, nodes @ [survivor, ..]) = Cluster::start();
+    cluster.put_values(SHARD, 5, 1);
+    cluster.run_for(SECOND);
+    nodes[1..].iter().for_each(|&node_id| cluster[node_id].power_off());
+    let [first_span, second_span] = ["key-1", "key-3"].map(|key| {
+        let start =
+            [&[zonemeta_objects::rows::RECORD_FAMILY][..], &cluster.locate_key(SHARD, key).0].concat();
+        (start.clone(), [start, vec![0]].concat())
+    });
+    for engine in cluster[survivor].disk.engines.borrow().values() {
+        engine.damage_span(first_span.clone());
+        engine.add_latent_damage(second_span.clone());
+    }
+    nodes[1..].iter().for_each(|&node_id| cluster[node_id].wipe_disk());
+    recover_shard(&mut cluster, SHARD, nodes);
+    cluster.run_for(3 * SECOND);
+    let replica = inspect_node(&mut cluster, survivor, SHARD).replica.unwrap();
+    assert_eq!((replica.is_blocked_by_damage, replica.damaged_spans), (true, vec![first_span, second_span]));
+    recover_shard(&mut cluster, SHARD, nodes);
+    cluster.wait_for_reconciliation(SHARD, cluster.build_get(SHARD, "key-0"));
+    let values = Vec::from_iter((0..5).map(|index| cluster.get_value(SHARD, &format!("key-{index}"))));
+    assert_eq!(values, [Some(1), None, Some(1), None, Some(1)]);
 }

@@ -20,6 +20,7 @@ mod quorum_recovery;
 #[cfg(test)]
 mod race_tests;
 mod reconfiguration;
+mod recovery_damage;
 mod removal;
 mod replacement;
 mod rollback;

@@ -36,7 +36,7 @@ impl Replica {
             disk_id: context.disk_id,
             map_version: context.map.version,
             highest_replica_id: highest_id.map_or(0, |id| id.0),
-            replica: replica.map(|replica| replica.inspect_replica(context)),
+            replica: replica.map(|replica| replica.inspect_with_damage(context)),
             standby,
         }
     }
@@ -64,7 +64,7 @@ impl Replica {
             is_replacing_rows: self.data.is_installing(),
             voter_halves: [Role::Incoming, Role::Outgoing].map(list_voters),
             standby_rules: standby_rules.collect(),
-            catalog_version: 0,
+            ..ReplicaInspection::default()
         }
     }
 

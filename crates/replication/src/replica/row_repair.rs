@@ -172,6 +172,9 @@ impl Replica {
             context.engine.write(&[builder.take_batch()])?;
         }
         let parts = list_damaged_parts(&row_keys::list_spans(&self.header.descriptor));
+        if !parts.is_empty() {
+            self.scan_only_copy(context);
+        }
         self.row_repair.refusals.retain(|span, _| parts.contains(span));
         let damaged_since = self.row_repair.damaged_since.unwrap_or(context.now.monotonic);
         self.row_repair.damaged_since = (parts.len() > self.count_lost_spans()).then_some(damaged_since);
