@@ -1,5 +1,8 @@
 //! Immutable files with random names.
 //!
+//! A blob ID is a random UUID, then a hash of the bucket's name. zonemeta stores any location that a writer passes, so only
+//! this keeps one bucket's records from reading or releasing another's bytes.
+//!
 //! | Path | Content |
 //! |---|---|
 //! | `volume-id` | The random `volume_id` of every location in this directory |
@@ -13,6 +16,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use s3s::crypto::{Checksum, Sha256};
 use tokio::fs::{self, File};
 use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
 use tokio_util::io::ReaderStream;
@@ -21,6 +25,7 @@ use zonemeta_protocol::Location;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
+const BUCKET_HASH_BYTES: usize = 8;
 
 pub struct BlobStore {
     volume_id: u64,
@@ -81,8 +86,8 @@ impl BlobStore {
         self.blob_directory.join(hex::encode(&location.blob_id.0))
     }
 
-    pub async fn create_blob(&self) -> io::Result<BlobWriter> {
-        let blob_id = Uuid::new_v4().as_bytes()[..].into();
+    pub async fn create_blob(&self, bucket: &str) -> io::Result<BlobWriter> {
+        let blob_id = [&Uuid::new_v4().as_bytes()[..], &compute_bucket_hash(bucket)].concat()[..].into();
         let location = Location { volume_id: self.volume_id, blob_id, offset: None, length: None };
         let path = self.build_path(&location);
         // The task outlives a request that is dropped, so it also creates the `PendingBlob` that deletes the file.
@@ -107,15 +112,17 @@ impl BlobStore {
     /// Streams `range` of the concatenation of `locations`, with one open file at a time.
     pub fn read_range(
         &self,
+        bucket: &str,
         locations: &[Location],
         range: Range<u64>,
     ) -> io::Result<impl Stream<Item = io::Result<Bytes>> + use<>> {
         let mut segments = Vec::new();
         let mut start = 0u64;
         for location in locations {
-            let (true, None, Some(length)) = (self.has_location(location), location.offset, location.length)
-            else {
-                let message = format!("{location:?} is not a whole blob of volume {}", self.volume_id);
+            let is_own = self.has_location(location) && is_blob_of_bucket(location, bucket);
+            let (true, None, Some(length)) = (is_own, location.offset, location.length) else {
+                let message =
+                    format!("{location:?} is not a whole blob of {bucket:?} in volume {}", self.volume_id);
                 return Err(io::Error::other(message));
             };
             let overlap = range.start.saturating_sub(start)..range.end.saturating_sub(start).min(length);
@@ -134,9 +141,9 @@ impl BlobStore {
         Ok(chunks.inspect_err(|error| tracing::error!(%error, "cannot read a blob")))
     }
 
-    /// Durably deletes each blob of which all bytes have now been released.
-    pub async fn release_locations(&self, locations: &[Location]) -> io::Result<()> {
-        for location in locations {
+    /// Durably deletes each blob of `bucket` of which all bytes have now been released.
+    pub async fn release_locations(&self, bucket: &str, locations: &[Location]) -> io::Result<()> {
+        for location in locations.iter().filter(|location| is_blob_of_bucket(location, bucket)) {
             match self.release_location(location).await {
                 // An absent blob is no error, because garbage can be listed more than once.
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
@@ -147,10 +154,6 @@ impl BlobStore {
     }
 
     async fn release_location(&self, location: &Location) -> io::Result<()> {
-        // Another application can commit any ID, and only the gateway's are valid file names.
-        if Uuid::from_slice(&location.blob_id.0).is_err() {
-            return Ok(());
-        }
         let (path, start) = (self.build_path(location), location.offset.unwrap_or(0));
         let size_bytes = fs::metadata(&path).await?.len();
         let end = location.length.map_or(size_bytes, |length| start.saturating_add(length));
@@ -175,6 +178,16 @@ impl BlobStore {
     pub async fn list_registered_buckets(&self) -> io::Result<Vec<String>> {
         list_file_names(&self.bucket_directory).await
     }
+}
+
+fn compute_bucket_hash(bucket: &str) -> [u8; BUCKET_HASH_BYTES] {
+    *Sha256::checksum(bucket.as_bytes()).first_chunk().expect("a digest has 32 bytes")
+}
+
+/// Another application can commit any ID. Those of releases up to 0.4.0 have no hash, and belong to any bucket.
+fn is_blob_of_bucket(location: &Location, bucket: &str) -> bool {
+    let hash = location.blob_id.0.get(size_of::<Uuid>()..);
+    hash.is_some_and(|hash| hash.is_empty() || *hash == compute_bucket_hash(bucket))
 }
 
 /// Adds `range` to those in `directory`, and returns the first offset that none of them contains.
@@ -251,7 +264,7 @@ mod tests {
             let store = BlobStore::open(directory.path()).await.unwrap();
             let (sender, receiver) = std::sync::mpsc::channel::<()>();
             tokio::task::spawn_blocking(move || receiver.recv());
-            assert!(store.create_blob().now_or_never().is_none());
+            assert!(store.create_blob("photos").now_or_never().is_none());
             drop(sender);
             assert_eq!(list_file_names(&store.blob_directory).await.unwrap(), [""; 0]);
         });

@@ -105,11 +105,12 @@ impl ExpectedChecksums {
 /// Returns a durable blob, and content without metadata that references it. The checksum is the MD5 digest.
 pub async fn store_body(
     blobs: &BlobStore,
+    bucket: &str,
     body: Option<StreamingBlob>,
     expected: ExpectedChecksums,
 ) -> S3Result<(PendingBlob, ObjectContent)> {
     let mut body = body.unwrap_or_else(|| s3s::Body::empty().into());
-    let mut writer = blobs.create_blob().await.map_err(convert_io_error)?;
+    let mut writer = blobs.create_blob(bucket).await.map_err(convert_io_error)?;
     let (mut md5, mut hasher) = (Md5::new(), expected.build_hasher());
     while let Some(chunk) = tokio::time::timeout(CHUNK_TIMEOUT, body.next())
         .await

@@ -58,7 +58,7 @@ impl Collector {
         }
         if !garbage_ids.is_empty() {
             // In this order, a crash in between repeats the deletion instead of leaking the blobs.
-            self.blobs.release_locations(&locations).await?;
+            self.blobs.release_locations(bucket, &locations).await?;
             self.client.acknowledge_garbage(bucket, garbage_ids).await?;
         }
         Ok(())

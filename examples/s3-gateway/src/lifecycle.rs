@@ -19,6 +19,12 @@ fn parse_days(element: &str, days: Option<i32>) -> S3Result<u64> {
 
 /// Refuses every condition that it cannot evaluate, because the rule would expire more without it.
 fn parse_rule(rule: LifecycleRule) -> S3Result<StoredRule> {
+    if rule.filter.is_none() && rule.prefix.is_none() {
+        return Err(s3_error!(
+            MalformedXML,
+            "a rule has no Filter; expected an empty one to select every key"
+        ));
+    }
     let filter = rule.filter.unwrap_or_default();
     let expiration = rule.expiration.unwrap_or_default();
     let noncurrent = rule.noncurrent_version_expiration;

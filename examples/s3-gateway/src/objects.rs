@@ -89,27 +89,31 @@ impl Gateway {
         Ok((record, version_id))
     }
 
+    /// Also returns the name of the source's bucket.
     pub async fn fetch_copy_source(
         &self,
         source: CopySource,
         conditions: ReadConditions,
-    ) -> S3Result<(Record, Option<String>)> {
+    ) -> S3Result<(String, Record, Option<String>)> {
         let CopySource::Bucket { bucket, key, version_id } = source else {
             return Err(s3_error!(NotImplemented, "x-amz-copy-source is an ARN; expected bucket/key"));
         };
-        self.fetch_record(&bucket, &key, version_id.as_deref(), conditions).await.map_err(|error| match error
-            .code()
-        {
-            S3ErrorCode::NotModified => s3_error!(PreconditionFailed, "the copy source is not modified"),
-            S3ErrorCode::MethodNotAllowed => s3_error!(InvalidRequest, "the copy source is a delete marker"),
-            _ => error,
+        let result = self.fetch_record(&bucket, &key, version_id.as_deref(), conditions).await;
+        result.map(|(record, version_id)| (bucket.into(), record, version_id)).map_err(|error| {
+            match error.code() {
+                S3ErrorCode::NotModified => s3_error!(PreconditionFailed, "the copy source is not modified"),
+                S3ErrorCode::MethodNotAllowed => {
+                    s3_error!(InvalidRequest, "the copy source is a delete marker")
+                }
+                _ => error,
+            }
         })
     }
 
     /// The grace period keeps the blobs readable, even if the record is replaced meanwhile.
-    pub fn open_body(&self, record: &Record, range: ByteRange<u64>) -> S3Result<StreamingBlob> {
+    pub fn open_body(&self, bucket: &str, record: &Record, range: ByteRange<u64>) -> S3Result<StreamingBlob> {
         self.blobs
-            .read_range(&record.content.locations, range)
+            .read_range(bucket, &record.content.locations, range)
             .map(StreamingBlob::wrap)
             .map_err(convert_io_error)
     }
@@ -135,7 +139,7 @@ impl Gateway {
             e_tag: Some(format_etag(&record.content.checksum)),
             last_modified: Some(convert_time(record.modified_at)),
             version_id,
-            body: Some(self.open_body(&record, range)?),
+            body: Some(self.open_body(&input.bucket, &record, range)?),
             ..Default::default()
         };
         let mut headers = build_headers(&record.content.metadata);
@@ -205,7 +209,7 @@ impl Gateway {
         let S3Request { input, headers, .. } = request;
         let (condition, metadata) = (WriteCondition::from_headers(&headers)?, extract_metadata(&headers)?);
         self.register_bucket(&input.bucket).await?;
-        let (blob, mut content) = store_body(&self.blobs, input.body, checksums).await?;
+        let (blob, mut content) = store_body(&self.blobs, &input.bucket, input.body, checksums).await?;
         content.metadata = metadata;
         let e_tag = Some(format_etag(&content.checksum));
         let target = self.build_target(&input.bucket, &input.key, condition).await?;
@@ -222,10 +226,11 @@ impl Gateway {
         let S3Request { input, headers, .. } = request;
         let condition = WriteCondition::from_headers(&headers)?;
         self.register_bucket(&input.bucket).await?;
-        let (source, copy_source_version_id) =
+        let (source_bucket, source, copy_source_version_id) =
             self.fetch_copy_source(input.copy_source, extract_source_conditions!(input)).await?;
-        let body = self.open_body(&source, 0..source.content.size)?;
-        let (blob, mut content) = store_body(&self.blobs, Some(body), Default::default()).await?;
+        let body = self.open_body(&source_bucket, &source, 0..source.content.size)?;
+        let (blob, mut content) =
+            store_body(&self.blobs, &input.bucket, Some(body), Default::default()).await?;
         content.metadata = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
             Some(MetadataDirective::REPLACE) => extract_metadata(&headers)?,
             _ => source.content.metadata,

@@ -70,7 +70,7 @@ impl Gateway {
             (parse_upload_id(upload_id)?, parse_part_number("partNumber", part_number)?);
         self.register_bucket(&target.bucket).await?;
         let (blob, ObjectContent { size, checksum, locations, .. }) =
-            store_body(&self.blobs, body, checksums).await?;
+            store_body(&self.blobs, &target.bucket, body, checksums).await?;
         let etag = format_etag(&checksum);
         let part = Box::new(Part { part_number, size, checksum, locations });
         self.committer.commit_write(target, Mutation::PutPart { upload_id, part }, Some(blob)).await?;
@@ -89,7 +89,7 @@ impl Gateway {
     }
 
     pub async fn handle_copy_part(&self, input: UploadPartCopyInput) -> S3Result<UploadPartCopyOutput> {
-        let (source, copy_source_version_id) =
+        let (source_bucket, source, copy_source_version_id) =
             self.fetch_copy_source(input.copy_source, extract_source_conditions!(input)).await?;
         let size = source.content.size;
         let range = match input.copy_source_range.map(|text| (Range::parse(&text), text)) {
@@ -104,7 +104,8 @@ impl Gateway {
                 ));
             }
         };
-        let (target, body) = (WriteTarget::new(input.bucket, input.key), self.open_body(&source, range)?);
+        let (target, body) =
+            (WriteTarget::new(input.bucket, input.key), self.open_body(&source_bucket, &source, range)?);
         let etag = self
             .store_part(target, &input.upload_id, input.part_number, Some(body), Default::default())
             .await?;

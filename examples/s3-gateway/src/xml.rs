@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use http::{HeaderMap, Method, header};
 use quick_xml::Reader;
-use quick_xml::events::{BytesDecl, Event};
+use quick_xml::events::{BytesDecl, BytesStart, Event};
 use s3s::service::S3Service;
 use s3s::{Body, HttpError, HttpRequest, HttpResponse, S3Result, s3_error};
 
@@ -11,6 +11,17 @@ use crate::body::{CHUNK_TIMEOUT, ExpectedChecksums};
 
 /// Holds a completion of 10,000 parts, or a deletion of 1,000 keys.
 pub const MAX_XML_BODY_BYTES: usize = 8 << 20;
+
+/// The elements below a root that have only elements as children, and that the gateway supports.
+const CONTAINER_NAMES: &[&str] = &[
+    "AbortIncompleteMultipartUpload",
+    "Expiration",
+    "Filter",
+    "NoncurrentVersionExpiration",
+    "Object",
+    "Part",
+    "Rule",
+];
 
 /// The extension of a request whose body is not an object's content.
 #[derive(Clone)]
@@ -29,6 +40,8 @@ impl XmlBody {
         };
         self.check_charset(headers)?;
         let (mut reader, mut depth, mut is_in_key) = (Reader::from_reader(&*self.0), 0, false);
+        // Also true after any end tag, because no element has both text and children.
+        let mut is_in_container = true;
         reader.config_mut().expand_empty_elements = true;
         loop {
             match reader.read_event().map_err(|error| s3_error!(MalformedXML, "{error}"))? {
@@ -37,6 +50,8 @@ impl XmlBody {
                     depth += 1;
                     let name = String::from_utf8_lossy(element.name().0);
                     is_in_key = name == "Key" || name == "Prefix";
+                    is_in_container = depth == 1 || CONTAINER_NAMES.contains(&&*name);
+                    check_attributes(&element)?;
                     // s3s skips an unknown child of the root, and refuses an unknown element below that.
                     if depth == 2 && !supported_names.contains(&&*name) {
                         return Err(s3_error!(
@@ -45,7 +60,15 @@ impl XmlBody {
                         ));
                     }
                 }
-                Event::End(_) => (depth, is_in_key) = (depth - 1, false),
+                Event::End(_) => (depth, is_in_key, is_in_container) = (depth - 1, false, true),
+                // s3s skips it, so `<Filter>logs/</Filter>` would select every key.
+                Event::Text(text) if is_in_container && !text.trim_ascii().is_empty() => {
+                    let text = String::from_utf8_lossy(&text);
+                    return Err(s3_error!(MalformedXML, "found the text {text:?}; expected an element"));
+                }
+                Event::GeneralRef(_) if is_in_container => {
+                    return Err(s3_error!(MalformedXML, "found a character reference; expected an element"));
+                }
                 // In XML it means a line feed, but a client that does not escape it means a carriage return.
                 Event::Text(text) if is_in_key && text.contains(&b'\r') => {
                     return Err(s3_error!(
@@ -97,6 +120,17 @@ impl XmlBody {
             _ => Err(s3_error!(NotImplemented, "the encoding of the body is {encoding:?}; expected UTF-8")),
         }
     }
+}
+
+/// s3s skips attributes, so `<Filter Prefix="logs/"/>` would select every key.
+fn check_attributes(element: &BytesStart) -> S3Result<()> {
+    element.attributes().try_for_each(|attribute| {
+        let name = attribute.map_err(|error| s3_error!(MalformedXML, "{error}"))?.key;
+        name.as_namespace_binding().map(drop).ok_or_else(|| {
+            let name = String::from_utf8_lossy(name.0);
+            s3_error!(MalformedXML, "found the attribute {name:?}; expected only xmlns")
+        })
+    })
 }
 
 pub async fn call_service(service: S3Service, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {

@@ -118,3 +118,22 @@ def test_collector_deletes_blob_only_after_its_last_range(cluster, tmp_path):
         for key in ["key", "empty"]:
             gateway.s3.delete_object(Bucket=bucket, Key=key)
         wait_until(lambda: not gateway.list_blobs())
+
+
+def test_record_of_another_bucket_neither_reads_nor_releases_a_blob(cluster, tmp_path):
+    client = zonemeta.Client(cluster.http_addresses, timeout_s=TIMEOUT_S)
+    with run_gateway(cluster, tmp_path, *IMMEDIATE_COLLECTION) as gateway:
+        s3, bucket, other_bucket = gateway.create_client(attempt_count=1), *(gateway.create_bucket() for _ in range(2))
+        gateway.s3.put_object(Bucket=bucket, Key="key", Body=b"private")
+        [location] = client.get_object(bucket, "key").locations
+        client.put_object(other_bucket, "key", size=7, checksum="00", locations=[location])
+        with expect_error("InternalError"):
+            s3.get_object(Bucket=other_bucket, Key="key")
+        # Release 0.4.0 created IDs without the bucket's hash.
+        old_location = zonemeta.Location(location.volume_id, "ab" * 16, length=3)
+        gateway.list_blobs()[0].with_name(old_location.blob_id).write_bytes(b"old")
+        client.put_object(other_bucket, "key", size=3, checksum="00", locations=[old_location])
+        assert gateway.read_object(other_bucket, "key") == b"old"
+        gateway.s3.delete_object(Bucket=other_bucket, Key="key")
+        wait_until(lambda: not any(page.entries for page in client.paginate_garbage(other_bucket, min_age_ms=0)))
+        assert read_blobs(gateway) == [b"private"]

@@ -73,6 +73,7 @@ def bucket(gateway):
         ("POST", "?delete", {"x-amz-mfa": "code"}, build_deletion("key"), 501),
         ("POST", "?delete", {}, build_deletion("key").replace(b"<Object>", b"<object/><Object>"), 501),
         ("POST", "?delete", {}, build_deletion("key") + b"<Delete/>", 400),
+        ("POST", "?delete", {}, build_deletion("key").replace(b"<Object>", b'<Object VersionId="1">'), 400),
         ("POST", "?delete", {}, build_deletion("key&#xD800;"), 400),
         ("PUT", "/key", CHUNKED | {"x-amz-decoded-content-length": "10"}, CHUNK + TRAILER, 400),
         ("PUT", "/key", CHUNKED, CHUNK + b"0\r\n\r\n", 400),
@@ -83,6 +84,25 @@ def test_request_that_is_not_understood_changes_nothing(gateway, bucket, method,
     gateway.s3.put_object(Bucket=bucket, Key="key", Body=CONTENT)
     assert send_request(gateway, method, f"/{bucket}{path}", headers, body)[0] == expected_status
     assert gateway.read_object(bucket, "key") == CONTENT
+
+
+@pytest.mark.parametrize(
+    ("element", "expected_status"),
+    [
+        ("<Filter>logs/</Filter>", 400),
+        ("<Filter>&#108;</Filter>", 400),
+        ("<Filter><Prefix/>logs/</Filter>", 400),
+        ('<Filter Prefix="logs/"/>', 400),
+        ("logs/<Filter/>", 400),
+        ("", 400),
+        ('<Filter xmlns="urn:example">\n <Prefix>logs/</Prefix>\n</Filter>', 200),
+    ],
+)
+def test_rule_with_malformed_filter_is_not_stored(gateway, element, expected_status):
+    rule = f"<Rule>{element}<Status>Enabled</Status><Expiration><Days>1</Days></Expiration></Rule>"
+    path, body = f"/{gateway.create_bucket()}?lifecycle", f"<LifecycleConfiguration>{rule}</LifecycleConfiguration>"
+    assert send_request(gateway, "PUT", path, body=body.encode())[0] == expected_status
+    assert send_request(gateway, "GET", path)[0] == (200 if expected_status == 200 else 404)
 
 
 def test_bucket_with_tags_is_not_created(gateway):
