@@ -100,6 +100,17 @@ fn list_every_large_record_in_pages_of_bounded_size() {
     assert!(page.versions.iter().all(|entry| entry.record.content.locations == locations));
 }
 
+#[test]
+fn count_long_keys_toward_the_size_of_a_page() {
+    let mut shard = Shard::new();
+    let metadata = [("name".to_owned(), "v".repeat(4000))].into();
+    let mutation = Mutation::Put(ObjectContent { metadata, ..ObjectContent::default() });
+    for index in 0..1200 {
+        get_version(execute_mutation(&mut shard, &format!("{index:01024}"), false, mutation.clone()));
+    }
+    assert_eq!(list_all_versions(&mut shard, LAYOUT, ListObjects::default(), None).versions.len(), 1200);
+}
+
 fn build_import(version: u64, modified_at_ms: u64) -> Mutation {
     let record = Record {
         version,

@@ -20,9 +20,18 @@ const MAX_ROUND_COUNT: u32 = 8;
 const REFETCH_GROWTH_FACTOR: usize = 4;
 /// Bounds the cost of a wrong [`ListingMerge::expect_repetition`].
 const MAX_EXPECTED_SHARE: usize = 96;
-/// A page ends with the entry at which its locations and metadata reach this size. The scans of a round
-/// share the same amount.
+/// The locations and metadata that the scans of a round share.
 pub(crate) const MAX_PAGE_CONTENT_BYTES: usize = 4 << 20;
+/// The entries of a page, unless it has only one. With its token, it stays within the default limit of gRPC clients.
+const MAX_PAGE_BYTES: usize = MAX_PAGE_CONTENT_BYTES - (16 << 10);
+/// Covers an entry's checksum, numbers and field tags.
+const ENTRY_OVERHEAD_BYTES: usize = 160;
+
+fn estimate_entry_bytes(entry: &ListEntry) -> usize {
+    // A garbage ID has the key too, escaped and in Base64.
+    let key_count = if matches!(entry, ListEntry::Garbage { .. }) { 4 } else { 1 };
+    ENTRY_OVERHEAD_BYTES + key_count * entry.get_key().len() + entry.estimate_content_bytes()
+}
 
 pub(crate) fn validate_listing_token(request: &ListObjects) -> Result<(), Error> {
     request.continuation_token.as_deref().map(token::decode_token).transpose().map(drop)
@@ -209,12 +218,12 @@ impl ListingMerge {
         if returned_count > 0 {
             self.repetition_count = Some((returned_count / self.count_settled_entries()) as u16);
         }
-        let mut content_bytes = 0;
-        let last_index = self.entries.iter().position(|entry| {
-            content_bytes += entry.estimate_content_bytes();
-            content_bytes >= MAX_PAGE_CONTENT_BYTES
+        let mut page_bytes = 0;
+        let end_index = self.entries.iter().position(|entry| {
+            page_bytes += estimate_entry_bytes(entry);
+            page_bytes > MAX_PAGE_BYTES
         });
-        self.max_keys = last_index.map_or(self.max_keys, |index| self.max_keys.min(index + 1));
+        self.max_keys = end_index.map_or(self.max_keys, |index| self.max_keys.min(index.max(1)));
         self.entries.truncate(self.max_keys + 1);
     }
 
