@@ -362,10 +362,10 @@ impl ObjectMachine {
         let Some(share) = table.shares.get(&stripe_id) else { return Ok(None) };
         let Some((quota, layout)) = self.find_quota(stripe_id.get_bucket_id()) else { return Ok(None) };
         let raised = find_raised_amounts(write, rows, record)?;
-        // A total below the checked limit can be arbitrarily old, so it says nothing about a lower limit.
+        // A total can be arbitrarily old. It proves only on which side of the checked limit the usage is.
         let reached = (0..2).filter(|&index| raised[index]).find_map(|index| {
             let (limit, total) = (quota.get_limits()[index]?, share.total_amounts[index]);
-            (total >= limit.max(share.quota.get_limits()[index]?)).then_some((index, limit, total))
+            (limit..=total).contains(&share.quota.get_limits()[index]?).then_some((index, limit, total))
         });
         let Some((index, limit, total)) = reached else { return Ok(None) };
         let is_unknown = (table.requested_checks.get(&layout.bucket_id))

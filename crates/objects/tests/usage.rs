@@ -183,7 +183,7 @@ fn accept_writes_once_the_quota_is_raised_or_the_usage_is_unknown() {
     let mut shard = Shard::new();
     get_version(put_sized_object(&mut shard, "a", 100));
     for (generation, max_bytes, is_exceeded) in
-        [(1, 50, true), (2, 100, true), (3, 1000, false), (4, 10, false)]
+        [(1, 50, true), (2, 40, true), (3, 50, true), (4, 100, false), (5, 1000, false), (6, 10, false)]
     {
         set_quota(&mut shard, generation, Quota { max_objects: None, max_bytes: Some(max_bytes) });
         if generation % 2 == 1 {
