@@ -1,7 +1,7 @@
 //! `zonemeta changes`.
 
 use anyhow::Result;
-use zonemeta_protocol::{Change, ErrorCode, Output, ReadChanges, Timestamp};
+use zonemeta_protocol::{Change, Error, ErrorCode, Output, ReadChanges, Timestamp};
 
 use crate::output::{escape_value, print_notice};
 use crate::session::Session;
@@ -26,14 +26,20 @@ pub struct ChangesArguments {
     partition: Option<String>,
 }
 
-/// Without `--follow`, ends once it has caught up, or has passed the time of its own start.
+/// Without `--follow`, ends once it has printed every change that was acknowledged before its start.
 pub async fn print_changes(session: &Session, arguments: ChangesArguments) -> Result<()> {
     let ChangesArguments { bucket, follow, start_time, cursor, partition } = arguments;
     let convert_time = |time: jiff::Timestamp| Timestamp(time.as_millisecond().max(0) as u64);
-    let end_time = convert_time(jiff::Timestamp::now());
     let partition = match partition {
         Some(partition) => partition,
-        None => session.client.list_partitions(bucket.as_deref(), 1).await?.swap_remove(0),
+        None => match session.client.list_partitions(bucket.as_deref(), 1).await {
+            // `no_such_bucket` would mean that no change follows the cursor.
+            Err(error) if error.code == ErrorCode::NoSuchBucket && cursor.is_some() => {
+                let message = format!("{}, and no change after the cursor is retained", error.message);
+                return Err(Error::new(ErrorCode::CursorExpired, message).into());
+            }
+            result => result?.swap_remove(0),
+        },
     };
     let (start_time, wait_ms) = (start_time.map(convert_time), if follow { FOLLOW_WAIT_MS } else { 0 });
     let mut reader = session.client.follow_changes(ReadChanges {
@@ -43,6 +49,7 @@ pub async fn print_changes(session: &Session, arguments: ChangesArguments) -> Re
         wait_ms,
         ..ReadChanges::default()
     });
+    let mut end_cursor = None;
     loop {
         let page = match reader.fetch_page().await {
             Err(error) if follow && error.code == ErrorCode::RetryLater => {
@@ -55,10 +62,17 @@ pub async fn print_changes(session: &Session, arguments: ChangesArguments) -> Re
             }
             result => result?,
         };
-        let is_last = !follow && (page.changes.is_empty() || page.resolved_time >= end_time);
         let text: String = page.changes.iter().map(format_change).collect();
         session.print_page(Output::Changes(page), &text)?;
-        if is_last {
+        // After the first page, whose errors describe the caller's own cursor.
+        if !follow && end_cursor.is_none() {
+            end_cursor = match reader.fetch_end_cursor().await {
+                // The feed of a deleted bucket ends with that error.
+                Err(error) if error.code == ErrorCode::NoSuchBucket => None,
+                result => Some(result?),
+            };
+        }
+        if end_cursor.as_ref().is_some_and(|end_cursor| reader.has_reached_cursor(end_cursor)) {
             return Ok(());
         }
     }

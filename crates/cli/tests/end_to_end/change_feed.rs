@@ -150,3 +150,57 @@ async fn follow_later_changes_with_the_command_line_and_with_a_stream() {
         assert!(tokio::time::timeout(Duration::from_millis(1200), changes.next()).await.is_err());
     }
 }
+
+#[test]
+fn return_the_changes_of_a_recreated_bucket_after_those_of_its_predecessor() {
+    let cluster = DevCluster::start(3);
+    let client = cluster.connect_http(0);
+    let (bucket, keys) =
+        (generate_bucket_name(), Vec::from_iter((0..60).map(|index| format!("key-{index}"))));
+    for stripe_count in [1, 16, 2] {
+        let request = json!({"bucket": bucket, "stripe_count": stripe_count, "change_retention_s": 3600});
+        client.call_operation("create_bucket", request).expect_success();
+        for key in &keys {
+            client.put_object(&bucket, key, json!({})).expect_version();
+            client.delete_object(&bucket, key, json!({})).expect_version();
+        }
+        client.call_operation("delete_bucket", json!({"bucket": bucket})).expect_success();
+    }
+    let listing = client.call_operation("list_partitions", json!({"max_count": 1})).expect_success();
+    for max_changes in [1, 16, 1000] {
+        let mut request =
+            json!({"partition": listing["partitions"][0], "max_changes": max_changes, "wait_ms": 30_000});
+        let mut bucket_ids = Vec::new();
+        while bucket_ids.len() < 6 * keys.len() {
+            let changes = read_changes(&client, &mut request);
+            assert!(!changes.is_empty(), "the page after {} changes is empty", bucket_ids.len());
+            bucket_ids.extend(changes.iter().map(|change| change["bucket_id"].as_u64().unwrap()));
+        }
+        assert!(bucket_ids.is_sorted(), "max_changes is {max_changes}, and bucket_ids is {bucket_ids:?}");
+    }
+    assert_eq!(cluster.run_cli(&["changes"]).expect_success().lines().count(), 6 * keys.len());
+}
+
+#[tokio::test]
+async fn reach_the_end_cursor_only_after_the_last_change() {
+    let cluster = get_shared_cluster();
+    let client = cluster.connect_http(0);
+    let (bucket, partition) = create_bucket(&client, 3600);
+    for key in ["a", "b", "c"] {
+        client.put_object(&bucket, key, json!({})).expect_version();
+    }
+    let mut config = ClientConfig::new(vec![cluster.nodes[0].address.clone()]);
+    config.options.timeout = TIMEOUT;
+    let client = Client::new(config).unwrap();
+    // With 0, every page is empty, as behind the backlog of another bucket.
+    for (max_changes, expected) in [(0, [false; 3]), (1, [false, false, true])] {
+        let (partition, max_changes) = (get_string(&partition), Some(max_changes));
+        let mut reader =
+            client.follow_changes(ReadChanges { partition, max_changes, ..ReadChanges::default() });
+        let end_cursor = reader.fetch_end_cursor().await.unwrap();
+        for is_reached in expected {
+            reader.fetch_page().await.unwrap();
+            assert_eq!(reader.has_reached_cursor(&end_cursor), is_reached, "max_changes is {max_changes:?}");
+        }
+    }
+}

@@ -7,8 +7,8 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use zonemeta_protocol::token::{decode_checked, describe_invalid_text, encode_checked};
 use zonemeta_protocol::{
-    ClusterMap, CommitStamp, Error, MAX_CURSOR_BYTES, Partition, Position, PositionRange, ReadChanges,
-    Timestamp, codec,
+    BucketId, ClusterMap, CommitStamp, Error, MAX_CURSOR_BYTES, Partition, Position, PositionRange,
+    ReadChanges, Timestamp, codec,
 };
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,8 +19,14 @@ pub(super) struct RangeProgress {
     pub era: Option<u64>,
     /// Whether the bucket is deleted, and all its changes in the range have been returned.
     pub is_finished: bool,
-    /// Whether the current pass is over for the range, because it has caught up or failed. It is not encoded.
+    /// Whether the current pass is over for the range, because it has caught up, failed or met `blocking_id`. This and the
+    /// following fields are not encoded.
     pub is_polled: bool,
+    pub has_failed: bool,
+    /// The range has passed the creation of every bucket up to this ID. See [`super::recreation_order`].
+    pub passed_id: BucketId,
+    /// The recreated bucket at whose change the range has stopped.
+    pub blocking_id: Option<BucketId>,
 }
 
 /// The lowest stamp to return, then each range's start, stamp, era and `is_finished`. Users store the encoding, so its layout
@@ -67,7 +73,7 @@ impl ChangeCursor {
                 .iter()
                 .all(|(position, ..)| position.is_valid_boundary() && partition.contains(position));
         let ranges = ranges.into_iter().map(|(position, stamp, era, is_finished)| {
-            (position, RangeProgress { stamp, era: Some(era), is_finished, is_polled: false })
+            (position, RangeProgress { stamp, era: Some(era), is_finished, ..RangeProgress::default() })
         });
         is_valid.then(|| ChangeCursor { partition, start, ranges: ranges.collect() })
     }
@@ -118,6 +124,23 @@ impl ChangeCursor {
             None => iter_stamps(true).max().unwrap_or_default().to_time(),
         }
     }
+}
+
+/// Whether `cursor` is at or after `end_cursor` at every position of `partition`. False if one of them is invalid.
+pub(crate) fn has_reached_cursor(partition: &str, cursor: &str, end_cursor: &str) -> bool {
+    let decode = |text| ChangeCursor::decode(Partition::decode(partition).ok()?, text);
+    let Some((cursor, end)) = decode(cursor).zip(decode(end_cursor)) else { return false };
+    cursor.ranges.keys().chain(end.ranges.keys()).all(|position| {
+        let [reached, end] = [&cursor, &end].map(|cursor| {
+            cursor
+                .ranges
+                .range(..=position)
+                .next_back()
+                .expect("both start at the partition's first position")
+                .1
+        });
+        reached.is_finished || reached.stamp >= end.stamp
+    })
 }
 
 /// A cursor decodes only with its own partition.

@@ -1,19 +1,22 @@
 //! Reads a page of a partition's changes from the logs of its shards.
 //!
-//! A round divides the rest of the page among the ranges that lag most, so nothing that is read is discarded. A pass has
+//! A round divides the rest of the page among the ranges that lag most, so only a wait for a [recreation](super::recreation_order)
+//! discards what is read. A pass has
 //! as many rounds as it takes to find a change, or to catch up with every range.
 
 use std::time::Duration;
 
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
-    Change, ChangeGap, ChangeLogPage, ChangeLogReply, ChangeLogRequest, ChangePage, Error, ErrorCode,
-    MAX_CHANGE_PAGE_BYTES, Output, Position, ReadChanges, Reply, ShardRequest, iter_logged_changes,
+    Change, ChangeGap, ChangeLogPage, ChangeLogReply, ChangeLogRequest, ChangePage, CommitStamp, Error,
+    ErrorCode, MAX_CHANGE_PAGE_BYTES, Output, Position, ReadChanges, Reply, ShardRequest,
+    iter_logged_changes,
 };
 
 use super::change_cursor::{ChangeCursor, RangeProgress};
 use super::context::Context;
 use super::event::{Event, Step};
+use super::recreation_order::RecreationOrder;
 use crate::errors::build_protocol_error;
 use crate::options::Options;
 use crate::routing::call::{CallRequest, CallResult};
@@ -42,19 +45,34 @@ impl ReadChangesTask {
             Some(reader) => reader,
             None => self.reader.insert(PageReader::new(context, std::mem::take(&mut self.request))?),
         };
-        if let Event::CallFinished { tag, result } = event {
-            reader.handle_result(context, tag, result)?;
-            return if reader.unanswered_count == 0 { reader.finish_round(context) } else { Ok(None) };
+        match event {
+            Event::CallFinished { tag, result } => reader.handle_result(context, tag, result)?,
+            Event::Catalog { entry, .. } => reader.order.handle_entry(&entry),
+            _ => return if reader.start_round(context) { Ok(None) } else { reader.finish_page() },
         }
-        if reader.start_round(context) { Ok(None) } else { reader.finish_page() }
+        if reader.unanswered_count == 0 { reader.finish_round(context) } else { Ok(None) }
     }
+}
+
+/// A shard's answer in the current round.
+struct ReceivedPage {
+    start: Position,
+    page: ChangeLogPage,
+    /// Each with its stamp and the estimate of its memory.
+    changes: Vec<(CommitStamp, usize, Change)>,
 }
 
 struct PageReader {
     request: ReadChanges,
     cursor: ChangeCursor,
     changes: Vec<Change>,
+    /// The sort moves no change across this index, because a recreated bucket's follow its predecessor's there.
+    sorted_count: usize,
     decoded_bytes: usize,
+    order: RecreationOrder,
+    received_pages: Vec<ReceivedPage>,
+    /// Whether a range has stopped at a selected change, and not only at the limit of a shard's scan.
+    has_next_change: bool,
     /// By tag, the start of each range in the current round.
     called_ranges: Vec<Position>,
     unanswered_count: usize,
@@ -73,7 +91,11 @@ impl PageReader {
         Ok(PageReader {
             cursor: ChangeCursor::from_request(&request, &context.get_map())?,
             changes: Vec::new(),
+            sorted_count: 0,
             decoded_bytes: 0,
+            order: RecreationOrder::default(),
+            received_pages: Vec::new(),
+            has_next_change: false,
             called_ranges: Vec::new(),
             unanswered_count: 0,
             filling_round_count: 0,
@@ -93,6 +115,7 @@ impl PageReader {
 
     /// Returns false if the pass is over.
     fn start_round(&mut self, context: &mut Context) -> bool {
+        self.order.start_round();
         let ranges = self.cursor.ranges.iter().filter(|(_, range)| !range.is_polled && !range.is_finished);
         let mut ranges: Vec<_> = ranges.collect();
         ranges.sort_by_key(|(_, range)| (range.era.is_some(), range.stamp));
@@ -126,7 +149,7 @@ impl PageReader {
         let progress = self.cursor.ranges.get_mut(&start).expect("a range is never removed");
         match result.reply.map_err(|failure| failure.into_error()) {
             Ok(Reply::ChangeLog(reply)) => match *reply {
-                ChangeLogReply::Page(page) => self.add_page(start, &page)?,
+                ChangeLogReply::Page(page) => self.receive_page(context, start, page)?,
                 ChangeLogReply::Redirect(request) => {
                     send_request(context, tag, request, progress);
                     return Ok(());
@@ -135,7 +158,7 @@ impl PageReader {
             },
             Ok(_) => return Err(build_protocol_error("ChangeLog")),
             Err(error) if error.code == ErrorCode::RetryLater && progress.era.is_some() => {
-                progress.is_polled = true;
+                (progress.is_polled, progress.has_failed) = (true, true);
                 self.shard_error = Some(error);
             }
             Err(error) => return Err(error),
@@ -144,30 +167,67 @@ impl PageReader {
         Ok(())
     }
 
-    fn add_page(&mut self, start: Position, page: &ChangeLogPage) -> Result<(), Error> {
-        let result = iter_logged_changes(&page.changes).try_for_each(|change| {
+    fn receive_page(&mut self, context: &Context, start: Position, page: ChangeLogPage) -> Result<(), Error> {
+        let changes = iter_logged_changes(&page.changes).map(|change| {
             let change = change?;
-            self.decoded_bytes += change.estimate_decoded_bytes()?;
-            change.decode_change().map(|change| self.changes.push(change))
+            let size_bytes = change.estimate_decoded_bytes()?;
+            change.decode_change().map(|decoded| (change.stamp, size_bytes, decoded))
         });
-        if result.is_err() || page.range_end <= start {
+        let Some(changes) = changes.collect::<Result<Vec<_>, _>>().ok().filter(|_| page.range_end > start)
+        else {
             return Err(build_protocol_error("the changes of a nonempty range"));
+        };
+        // A backup stores its changes by bucket ID.
+        if self.cursor.partition.bucket.is_none() && self.request.hold_id.is_none() {
+            changes.iter().for_each(|(_, _, change)| self.order.record_bucket(context, change));
         }
-        self.cursor.split_range(&start, &page.range_end);
-        let ChangeLogPage { end: stamp, era, is_finished, is_caught_up: is_polled, .. } = *page;
-        self.cursor.ranges.insert(start, RangeProgress { stamp, era: Some(era), is_finished, is_polled });
+        self.received_pages.push(ReceivedPage { start, page, changes });
         Ok(())
     }
 
+    /// Takes the changes up to the first one that must wait for those of a predecessor of its bucket.
+    fn add_page(&mut self, ReceivedPage { start, page, changes }: ReceivedPage) {
+        self.cursor.split_range(&start, &page.range_end);
+        let ChangeLogPage { end: stamp, era, is_finished, is_caught_up: is_polled, .. } = page;
+        let RangeProgress { stamp: previous_stamp, mut passed_id, .. } = self.cursor.ranges[&start];
+        self.has_next_change |= !is_polled && stamp <= previous_stamp.max(self.cursor.start);
+        let progress =
+            RangeProgress { stamp, era: Some(era), is_finished, is_polled, ..RangeProgress::default() };
+        for (stamp, size_bytes, change) in changes {
+            passed_id = passed_id.max(change.bucket_id);
+            if self.order.has_barrier(change.bucket_id) {
+                let blocking_id = Some(change.bucket_id);
+                let blocked = RangeProgress { stamp, is_polled: true, passed_id, blocking_id, ..progress };
+                self.cursor.ranges.insert(start.clone(), blocked);
+                if !self.order.remove_barrier(&self.cursor, change.bucket_id) {
+                    return;
+                }
+                if self.changes.iter().any(|earlier| earlier.bucket == change.bucket) {
+                    self.sort_changes();
+                }
+            }
+            self.decoded_bytes += size_bytes;
+            self.changes.push(change);
+        }
+        if is_polled {
+            passed_id = passed_id.max(self.order.known_id);
+        }
+        self.cursor.ranges.insert(start, RangeProgress { passed_id, ..progress });
+    }
+
     fn finish_round(&mut self, context: &mut Context) -> Step {
+        let spare_time = context.get_remaining_time().saturating_sub(self.reserved_time);
+        if !spare_time.is_zero() && self.order.request_entry(context) {
+            return Ok(None);
+        }
+        std::mem::take(&mut self.received_pages).into_iter().for_each(|received| self.add_page(received));
+        self.order.resume_ranges(&mut self.cursor);
         let iter_ranges = || self.cursor.ranges.values();
         let has_new_range = iter_ranges().any(|range| range.era.is_none());
         let is_finished = iter_ranges().all(|range| range.is_finished);
-        let has_backlog = self.called_ranges.iter().any(|start| !self.cursor.ranges[start].is_polled);
         self.filling_round_count += u32::from(!self.changes.is_empty());
         let is_full = self.filling_round_count >= MAX_FILLING_ROUND_COUNT
-            || (self.compute_capacity().0 == 0 && (has_backlog || !self.changes.is_empty()));
-        let spare_time = context.get_remaining_time().saturating_sub(self.reserved_time);
+            || (self.compute_capacity().0 == 0 && (self.has_next_change || !self.changes.is_empty()));
         if (has_new_range || !(is_full || spare_time.is_zero())) && self.start_round(context) {
             return Ok(None);
         }
@@ -182,10 +242,19 @@ impl PageReader {
         if wait_time.is_zero() {
             return self.finish_page();
         }
-        self.cursor.ranges.values_mut().for_each(|range| range.is_polled = false);
+        self.cursor
+            .ranges
+            .values_mut()
+            .for_each(|range| (range.is_polled, range.blocking_id) = (false, None));
         context.cancel_calls();
         context.start_delay(wait_time.min(POLL_INTERVAL));
         Ok(None)
+    }
+
+    fn sort_changes(&mut self) {
+        // The sort is stable, and within a bucket no key's `committed_at` decreases.
+        self.changes[self.sorted_count..].sort_by_key(|change| change.committed_at);
+        self.sorted_count = self.changes.len();
     }
 
     fn finish_page(&mut self) -> Step {
@@ -193,8 +262,7 @@ impl PageReader {
             let message = format!("{} is deleted, and no change follows the cursor", self.describe_subject());
             return Err(Error::new(ErrorCode::NoSuchBucket, message));
         }
-        // The sort is stable, and no key's `committed_at` decreases.
-        self.changes.sort_by_key(|change| change.committed_at);
+        self.sort_changes();
         Ok(Some(Output::Changes(ChangePage {
             changes: std::mem::take(&mut self.changes),
             cursor: self.cursor.encode()?,

@@ -1,4 +1,4 @@
-//! Removes a deleted bucket from the catalog once none of its stripes holds an outcome or garbage.
+//! Removes a deleted bucket from the catalog once none of its stripes holds an outcome, garbage or a change of its feed.
 
 use zonemeta_protocol::{
     BucketInfo, ControlRequest, Output, PositionRange, Reply, ScanKind, ScanRequest, ShardRequest, UsedTimes,

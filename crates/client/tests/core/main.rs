@@ -2,6 +2,7 @@
 
 mod bucket_updates;
 mod buckets;
+mod changes;
 mod congestion;
 mod deletion;
 mod failover;

@@ -76,7 +76,7 @@ impl ChangeType {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
     pub bucket: String,
-    /// Higher for a later bucket of the same name. Its changes can be read before those of the earlier one.
+    /// Higher for a later bucket of the same name. Within one partition, its changes follow those of the earlier one.
     pub bucket_id: BucketId,
     pub key: String,
     pub change_type: ChangeType,
