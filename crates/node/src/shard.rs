@@ -299,6 +299,7 @@ impl Shard {
             }
         }
         if let Some(service) = &mut self.service {
+            service.resume_requests(context, &self.replica, effect_buffer)?;
             service.propose_entries(context, &mut self.replica, effect_buffer);
             self.replica.expedite_standby_change(context);
             if self.replica.is_transferring() && !service.has_mutation_callers() {

@@ -2,13 +2,16 @@
 //!
 //! A descriptor has a row at the start of each part of a stripe that the shard holds. A split within a stripe adds one
 //! row, so each child inherits exactly the descriptors of its own buckets.
+//!
+//! The rows of a large descriptor can take several proposals. The first creates all of them and completes one, so a later
+//! leader sees that they differ, and completes the others before it serves a request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 use zonemeta_protocol::{
     BucketDescriptor, BucketId, BucketLayout, BucketState, BucketStatus, CommitStamp, Position,
-    PositionRange, codec,
+    PositionRange, STRIPE_PREFIX_BYTES, codec,
 };
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
 
@@ -22,6 +25,9 @@ use crate::retention_policy::StoredPolicy;
 use crate::rows::{BUCKET_FAMILY, encode_position_key, visit_rows};
 use crate::tombstone_retention::{self, RetentionTable};
 use crate::usage::UsageTable;
+
+/// The rows of one descriptor are divided among proposals only above this size, because release 0.4.0 completes none.
+const MAX_ATOMIC_DESCRIPTOR_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 struct StoredBucket {
@@ -41,6 +47,8 @@ struct StoredBucket {
 pub(crate) struct BucketTable {
     /// Only the buckets whose deletion was ever attempted, or whose settings have changed.
     stored: BTreeMap<BucketId, StoredBucket>,
+    /// The buckets whose rows differed when they were loaded.
+    incomplete_ids: BTreeSet<BucketId>,
     pub lifecycle_progress: ProgressTable,
     pub retention: RetentionTable,
     pub log_state: LogState,
@@ -76,6 +84,10 @@ impl BucketTable {
                 // A row that was added for a split that then failed is never updated.
                 let (bucket_id, descriptor) = BucketDescriptor::decode_row(value)?;
                 let bucket = table.stored.entry(bucket_id).or_default();
+                let is_updated_row = key.len() == 1 + STRIPE_PREFIX_BYTES || *key == *start;
+                if is_updated_row && !bucket.slots.is_empty() && bucket.descriptor != descriptor {
+                    table.incomplete_ids.insert(bucket_id);
+                }
                 bucket.descriptor.merge_descriptor(&descriptor);
                 bucket.slots.push(u16::from_be_bytes([key[1], key[2]]));
                 bucket.slots.dedup();
@@ -185,28 +197,62 @@ impl ObjectMachine {
         if merged == previous {
             return;
         }
-        self.record_descriptor_change(&previous, &mut merged);
+        self.record_descriptor_change(bucket_id, &previous, &mut merged);
         self.lifecycle.handle_settings(&merged.settings);
         let bucket = self.buckets.stored.get_mut(&bucket_id).expect("the table has the bucket");
-        let (sequence, batch) = self.pipeline.open_proposal();
-        let value = merged.encode_row(bucket_id);
         for &slot in &bucket.slots {
-            let start = Position::new(slot, bucket_id, &[]).max(self.range.start.clone());
-            batch.put_row(&encode_position_key(BUCKET_FAMILY, &start), &value);
+            let start = Position::new(slot, bucket_id, &[]);
             if merged.status.state == BucketState::Deleted && self.buckets.retention.has_state(&start) {
                 // Import tombstones would keep the deleted bucket in the catalog.
                 self.sweep.record_row(0);
             }
         }
-        if merged.status != bucket.descriptor.status {
-            bucket.status_sequence = sequence;
-        }
+        let is_status_changed = merged.status != bucket.descriptor.status;
         self.buckets.may_differ_from_catalog |=
             merged.settings != bucket.descriptor.settings && descriptor.settings.get_era() < catalog_era;
         let stripe_count = merged.stripe_count;
-        (bucket.descriptor, bucket.sequence) = (merged, sequence);
+        bucket.descriptor = merged;
         if stripe_count > 0 {
             self.handle_quota_change(BucketLayout::new(bucket_id, stripe_count));
+        }
+        self.write_descriptor_rows(bucket_id, is_status_changed);
+    }
+
+    /// Call once the table is loaded. Finishes the updates whose last proposals a leader change has lost.
+    pub(crate) fn complete_descriptor_rows(&mut self) {
+        for bucket_id in std::mem::take(&mut self.buckets.incomplete_ids) {
+            if self.buckets.stored.contains_key(&bucket_id) {
+                self.write_descriptor_rows(bucket_id, false);
+            }
+        }
+    }
+
+    fn write_descriptor_rows(&mut self, bucket_id: BucketId, is_status_changed: bool) {
+        let bucket = &self.buckets.stored[&bucket_id];
+        let value = bucket.descriptor.encode_row(bucket_id);
+        let keys = Vec::from_iter(bucket.slots.iter().map(|&slot| {
+            encode_position_key(
+                BUCKET_FAMILY,
+                &Position::new(slot, bucket_id, &[]).max(self.range.start.clone()),
+            )
+        }));
+        let is_divided = keys.len() * value.len() > MAX_ATOMIC_DESCRIPTOR_BYTES;
+        let (first_sequence, batch) = self.pipeline.open_proposal();
+        if is_divided {
+            let BucketDescriptor { status, was_deleted, .. } = bucket.descriptor;
+            let placeholder = BucketDescriptor { was_deleted, ..status.into() }.encode_row(bucket_id);
+            keys.iter().skip(1).for_each(|key| batch.put_row(key, &placeholder));
+        }
+        for key in &keys {
+            self.pipeline.open_proposal().1.put_row(key, &value);
+            if is_divided {
+                self.seal_full_proposal();
+            }
+        }
+        let bucket = self.buckets.stored.get_mut(&bucket_id).expect("the table has the bucket");
+        bucket.sequence = self.pipeline.get_last_sequence();
+        if is_status_changed {
+            bucket.status_sequence = first_sequence;
         }
         self.seal_full_proposal();
     }

@@ -1,55 +1,65 @@
 //! Tells a caller whose clock is ahead from a pause that has stopped both of the leader's clocks.
 //!
-//! Either makes a request ID lead the median clock. Only heartbeats that follow the request show which, so the first write with
-//! a new lead waits for them.
+//! Either makes a request ID lead the median clock. Only heartbeats that follow the request show which, so each such write
+//! waits for them. It waits in the shard, because a rejection would use up the retry budget of the caller's client.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use zonemeta_protocol::{MonotonicTime, Now};
-use zonemeta_replication::MedianClock;
+use zonemeta_protocol::{MonotonicTime, Now, get_uuid_time_ms};
+use zonemeta_replication::{MachineContext, MedianClock};
+use zonemeta_storage::StorageResult;
 
-/// A lead that exceeds the confirmed one by at most this needs no confirmation.
+use crate::lookup::KeyRequest;
+use crate::machine::ObjectMachine;
+
+/// A write whose ID leads the median clock by at most this does not wait.
 const TOLERANCE_MS: u64 = 500;
-/// An older request confirms nothing, because the monotonic clock drifts.
-const MAX_REQUEST_AGE: Duration = Duration::from_secs(5);
-const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(3600);
+/// A write is rejected once it has waited for heartbeats this long.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct CallerLead {
-    /// The time in a request ID, and when that request arrived.
-    unconfirmed: Option<(u64, MonotonicTime)>,
-    confirmed_ms: u64,
-    confirmed_until: MonotonicTime,
+    /// With their arrival times, in that order.
+    pub delayed_writes: VecDeque<(MonotonicTime, KeyRequest)>,
 }
 
-impl CallerLead {
-    /// Returns whether a write whose ID has the time `request_ms` can be dated now.
+#[inline]
+fn compute_lead_ms(now: Now, median_clock: MedianClock, request_ms: u64) -> u64 {
+    // A slow network makes the peers' clocks lag, by less than the age of their samples.
+    let max_time_ms = median_clock.latest_ms.saturating_add(median_clock.sample_age.as_millis() as u64);
+    request_ms.saturating_sub(now.wall_ms.clamp(median_clock.latest_ms, max_time_ms))
+}
+
+impl ObjectMachine {
+    /// Evaluates `request` once the peers' clock samples can date it.
     #[inline]
-    pub fn admit_write(&mut self, now: Now, median_clock: MedianClock, request_ms: u64) -> bool {
-        // A slow network makes the peers' clocks lag, by less than the age of their samples.
-        let max_time_ms = median_clock.latest_ms.saturating_add(median_clock.sample_age.as_millis() as u64);
-        let (now, time_ms) = (now.monotonic, now.wall_ms.clamp(median_clock.latest_ms, max_time_ms));
-        let lead_ms = request_ms.saturating_sub(time_ms);
-        self.measure_lead(now, time_ms, median_clock.sample_age);
-        if !self.is_confirmed(now, lead_ms) {
-            self.unconfirmed.get_or_insert((request_ms, now));
-            self.measure_lead(now, time_ms, median_clock.sample_age);
+    pub(crate) fn admit_write(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        request: KeyRequest,
+    ) -> StorageResult<()> {
+        let median_clock = context.median_clock.break_tie();
+        if compute_lead_ms(context.now, median_clock, get_uuid_time_ms(request.uuid)) <= TOLERANCE_MS {
+            return self.handle_key_request(context, request);
         }
-        self.is_confirmed(now, lead_ms)
+        self.caller_lead.delayed_writes.push_back((context.now.monotonic, request));
+        self.resume_delayed_writes(context)
     }
 
-    /// Confirms the lead of the waiting request, if the peers have read their clocks since it arrived.
-    fn measure_lead(&mut self, now: MonotonicTime, time_ms: u64, sample_age: Duration) {
-        if let Some((request_ms, arrived_at)) =
-            self.unconfirmed.take_if(|(_, time)| now - *time >= sample_age)
-            && now - arrived_at <= MAX_REQUEST_AGE + sample_age
+    /// Evaluates the writes since whose arrival the peers have read their clocks.
+    #[inline]
+    pub(crate) fn resume_delayed_writes(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
+        let (now, sample_age) = (context.now.monotonic, context.median_clock.sample_age);
+        while let Some((arrived_at, request)) = (self.caller_lead.delayed_writes)
+            .pop_front_if(|(arrived_at, _)| now - *arrived_at >= sample_age.min(HEARTBEAT_TIMEOUT))
         {
-            self.confirmed_ms = (request_ms + (now - arrived_at).as_millis() as u64).saturating_sub(time_ms);
-            self.confirmed_until = now + CONFIRMATION_LIFETIME;
+            if now - arrived_at >= sample_age {
+                self.handle_key_request(context, request)?;
+            } else {
+                context.effects.responses.push((request.reply_id, Err(MedianClock::RETRY_REJECTION)));
+            }
         }
-    }
-
-    fn is_confirmed(&self, now: MonotonicTime, lead_ms: u64) -> bool {
-        lead_ms <= TOLERANCE_MS || now < self.confirmed_until && lead_ms <= self.confirmed_ms + TOLERANCE_MS
+        Ok(())
     }
 }

@@ -5,7 +5,9 @@
 
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{CommitStamp, MonotonicTime, Now, Timestamp};
-use zonemeta_replication::MedianClock;
+use zonemeta_replication::{MachineContext, MedianClock};
+
+use crate::machine::ObjectMachine;
 
 /// A peer's clock is known from its heartbeats, so the median lags by their latency. The leader's own clock counts up to this
 /// far ahead of it, so that a change is not dated before its request.
@@ -68,6 +70,22 @@ impl CommitClock {
         let stamp = self.reading.max(self.next_stamp);
         self.next_stamp = stamp.get_successor();
         stamp
+    }
+}
+
+impl ObjectMachine {
+    /// Returns the bounds on the present by which to date a change.
+    ///
+    /// Of two clocks that no third decides between, the earlier is wrong if the shard time, which follows the monotonic clock,
+    /// has passed it. The later then counts alone, unless it is far ahead too.
+    #[inline]
+    pub(crate) fn compute_date_bounds(&self, context: &MachineContext<'_>) -> MedianClock {
+        let (bounds, shard_ms) = (context.median_clock.break_tie(), self.clock.time.get_wall_ms());
+        if bounds.latest_ms == u64::MAX || shard_ms <= bounds.earliest_ms + MAX_LAG_MS {
+            return bounds;
+        }
+        let is_latest_plausible = bounds.latest_ms <= shard_ms + MAX_REQUEST_ID_SKEW_MS;
+        MedianClock { earliest_ms: if is_latest_plausible { bounds.latest_ms } else { shard_ms }, ..bounds }
     }
 }
 

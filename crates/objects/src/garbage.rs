@@ -162,12 +162,14 @@ impl ObjectMachine {
         scan: ScanRequest,
     ) {
         self.advance_clock(context);
-        let is_deleted = self.is_deletion_applied(get_bucket_id(&scan.range.start));
+        let bucket_id = get_bucket_id(&scan.range.start);
+        // A consumer needs the catalog entry to list its partition, and a named credential to read it.
+        let is_unused = self.is_deletion_applied(bucket_id) && !self.has_retained_changes(bucket_id);
         let (time, end) = (self.clock.time, scan.range.end.min(self.range.end.clone()));
         let (horizon_ms, used_end_ms) = (time.horizon_ms, time.find_used_end_ms());
         start_snapshot_read(context, reply_id, move |reader| {
             // The catalog stores one bound, so only this shard can expire purged IDs above `horizon_ms`.
-            let (mut has_rows, mut reached) = (!is_deleted || time.has_purged_above_horizon(), end.clone());
+            let (mut has_rows, mut reached) = (!is_unused || time.has_purged_above_horizon(), end.clone());
             for family in [GARBAGE_FAMILY, OUTCOME_FAMILY] {
                 let [start, end] =
                     [&scan.range.start, &reached].map(|bound| rows::encode_position_key(family, bound));

@@ -259,7 +259,11 @@ impl ObjectMachine {
     }
 
     pub(crate) fn advance_commit_clock(&mut self, context: &MachineContext<'_>) {
-        self.commit_clock.advance_time(context.now, context.median_clock.break_tie(), self.clock.time.now_ms);
+        self.commit_clock.advance_time(
+            context.now,
+            self.compute_date_bounds(context),
+            self.clock.time.now_ms,
+        );
     }
 
     fn seal_proposal(&mut self) {
@@ -304,6 +308,7 @@ impl ObjectMachine {
         for (_, descriptor) in self.buckets.iter_descriptors(zonemeta_protocol::BucketId(0)) {
             self.lifecycle.handle_settings(&descriptor.settings);
         }
+        self.complete_descriptor_rows();
         self.advance_count(context);
         self.request_quota_checks(context, false);
         if let LoadState::Loading(requests) = std::mem::replace(&mut self.load_state, LoadState::Loaded) {
@@ -396,7 +401,7 @@ impl ObjectMachine {
                     is_recreated,
                     bucket_created_at_ms: u64::from(bucket_created_at_s) * 1000,
                 });
-                self.handle_key_request(context, KeyRequest { reply_id, position, uuid, action })?;
+                self.admit_write(context, KeyRequest { reply_id, position, uuid, action })?;
             }
             ShardRequest::GetOutcome { position, uuid } => {
                 let action = KeyAction::GetOutcome;
@@ -521,6 +526,14 @@ impl StateMachine for ObjectMachine {
         if let LoadState::Loading(requests) = &mut self.load_state {
             requests.retain(|&(reply_id, _)| keep_request(reply_id));
         }
+    }
+
+    fn has_delayed_requests(&self) -> bool {
+        !self.caller_lead.delayed_writes.is_empty()
+    }
+
+    fn resume_requests(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
+        self.resume_delayed_writes(context)
     }
 
     fn take_proposal(&mut self, context: &mut MachineContext<'_>) -> Option<Proposal> {

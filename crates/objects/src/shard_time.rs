@@ -84,7 +84,8 @@ impl ShardTime {
         self.wall.used_times.find_unused_range(self.horizon_ms).start.min(self.horizon_ms)
     }
 
-    fn get_wall_ms(&self) -> u64 {
+    /// Returns a Unix time that has passed. It follows a forward step of the median clock only after the outcome retention.
+    pub fn get_wall_ms(&self) -> u64 {
         self.now_ms.saturating_add_signed(self.wall.offset_ms)
     }
 

@@ -124,11 +124,10 @@ impl ObjectMachine {
 
     /// Returns false if the write could be dated before its request.
     fn prepare_commit_time(&mut self, context: &MachineContext<'_>, request: &KeyRequest) -> bool {
-        let (median_clock, request_ms) = (context.median_clock.break_tie(), get_uuid_time_ms(request.uuid));
-        self.caller_lead.admit_write(context.now, median_clock, request_ms)
-            && (median_clock.earliest_ms == median_clock.latest_ms
-                || !self.is_bucket_logged(get_bucket_id(&request.position))
-                || self.commit_clock.follow_request(median_clock, request_ms))
+        let (bounds, request_ms) = (self.compute_date_bounds(context), get_uuid_time_ms(request.uuid));
+        bounds.earliest_ms == bounds.latest_ms
+            || !self.is_bucket_logged(get_bucket_id(&request.position))
+            || self.commit_clock.follow_request(bounds, request_ms)
     }
 
     fn execute_write(&mut self, evaluation: &Evaluation<'_>, rows: &KeyRows) -> StorageResult<WriteOutcome> {

@@ -54,6 +54,9 @@ pub struct BucketDescriptor {
     pub settings: BucketSettings,
     /// Each shard sets its own when it turns the change feed on.
     pub feed_start: crate::FeedStart,
+    /// Above the stamp of every change in the shard. Each shard sets its own when it deletes a bucket that has a feed.
+    #[serde(with = "crate::codec::tagged_only", skip_serializing_if = "Option::is_none")]
+    pub feed_end: Option<crate::CommitStamp>,
     /// Of the bucket's layout. Each shard sets it with the first quota, and it is 0 until then.
     pub stripe_count: u16,
     /// An earlier request ID is expired unless it has committed here, because the source of an import or a restore may have
@@ -73,6 +76,7 @@ impl BucketDescriptor {
         }
         self.settings.merge_settings(&other.settings);
         self.feed_start = self.feed_start.max(other.feed_start);
+        self.feed_end = self.feed_end.max(other.feed_end);
         self.stripe_count = self.stripe_count.max(other.stripe_count);
         self.restored_at = self.restored_at.max(other.restored_at);
     }

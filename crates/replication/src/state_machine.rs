@@ -134,6 +134,16 @@ pub trait StateMachine: Send {
     ) {
     }
 
+    fn has_delayed_requests(&self) -> bool {
+        false
+    }
+
+    /// Evaluates the requests that have waited for the peers' heartbeats. Called at least at each tick of the worker, while
+    /// `has_delayed_requests` is true.
+    fn resume_requests(&mut self, _context: &mut MachineContext<'_>) -> StorageResult<()> {
+        Ok(())
+    }
+
     /// Returns the changes evaluated since the last call, if any. Called until it returns `None`, after each
     /// group of other calls. Proposals commit in order; if one is lost, the machine is dropped.
     fn take_proposal(&mut self, context: &mut MachineContext<'_>) -> Option<Proposal>;

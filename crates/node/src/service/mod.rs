@@ -248,6 +248,21 @@ impl Service {
         self.call_machine(context, replica, effect_buffer, |_, _| ());
     }
 
+    pub fn resume_requests(
+        &mut self,
+        context: &ReplicaContext,
+        replica: &Replica,
+        effect_buffer: &mut EffectBuffer,
+    ) -> StorageResult<()> {
+        // After a split, a row change might belong to the child.
+        if !self.machine.has_delayed_requests() || self.proposed_split.is_some() {
+            return Ok(());
+        }
+        self.call_machine(context, replica, effect_buffer, |machine, context| {
+            machine.resume_requests(context)
+        })
+    }
+
     /// Proposes what has been requested or evaluated, and passes on the answers that are due.
     pub fn propose_entries(
         &mut self,

@@ -95,9 +95,41 @@ fn date_change_by_its_request_if_no_third_clock_is_known() {
         let request = ShardRequest::Write(cluster.build_put_at(&position));
         cluster.call_leader(SHARD, request).unwrap();
         let change = read_changes(&mut cluster).pop().unwrap();
-        assert!(change.committed_at.0.abs_diff(start_ms) <= MAX_ERROR_MS, "{error_ms}: {change:?}");
-        assert!(change.modified_at.0 >= start_ms - MAX_ERROR_MS, "{error_ms}: {change:?}");
+        for time in [change.committed_at, change.modified_at] {
+            assert!(time.0.abs_diff(start_ms) <= MAX_ERROR_MS, "{error_ms}: {change:?}");
+        }
     }
+}
+
+#[test]
+fn date_write_correctly_if_one_clock_is_wrong_before_or_during_an_outage() {
+    let rules = vec![LifecycleRule { expire_after_s: Some(86_400), ..Default::default() }];
+    for error_ms in [60_000, -60_000, 365 * DAY_MS, -365 * DAY_MS] {
+        for case in 0..8 {
+            let [is_leader_wrong, is_wrong_before, has_rules] = [1, 2, 4].map(|bit| case & bit > 0);
+            let (mut cluster, [leader, absent, follower]) = Cluster::start();
+            let position = turn_on_feed(&mut cluster, if has_rules { rules.clone() } else { Vec::new() });
+            let wrong_node = if is_leader_wrong { leader } else { follower };
+            cluster[wrong_node].conditions.wall_offset_ms = if is_wrong_before { error_ms } else { 0 };
+            cluster.run_for(2 * SECOND);
+            cluster[absent].power_off();
+            cluster.run_for(4 * SECOND);
+            cluster[wrong_node].conditions.wall_offset_ms = error_ms;
+            cluster.run_for(SECOND);
+            let request = ShardRequest::Write(cluster.build_put_at(&position));
+            assert_dated_within_call(&mut cluster, request);
+        }
+    }
+}
+
+#[test]
+fn date_write_by_the_later_clock_if_the_shard_time_has_passed_the_earlier() {
+    let (mut cluster, nodes) = Cluster::start();
+    let position = turn_on_feed(&mut cluster, Vec::new());
+    cluster[nodes[1]].conditions.wall_offset_ms = -DAY_MS;
+    forget_third_clock(&mut cluster, nodes);
+    let request = build_old_put(&mut cluster, &position);
+    assert_dated_within_call(&mut cluster, request);
 }
 
 #[test]
@@ -108,7 +140,12 @@ fn known_issue_reject_logged_writes_and_expire_nothing_between_two_distant_clock
     let request = ShardRequest::Write(cluster.build_put_at(&position));
     assert_dated_within_call(&mut cluster, request);
     cluster[nodes[1]].conditions.wall_offset_ms = -DAY_MS;
-    forget_third_clock(&mut cluster, nodes);
+    // The shard time does not count a downtime, and so confirms neither clock afterwards.
+    nodes.into_iter().for_each(|node_id| cluster[node_id].power_off());
+    cluster.run_for(400 * SECOND);
+    cluster.is_waiving_nodes = true;
+    nodes[1..].iter().for_each(|&node_id| cluster[node_id].power_on());
+    cluster.wait_for_leader(SHARD);
     cluster.run_for(30 * SECOND);
     let request = ShardRequest::Write(cluster.build_put_at(&position));
     let result = cluster.call_leader(SHARD, request.clone());
@@ -225,12 +262,15 @@ fn date_no_expiry_by_a_stopped_clock_with_one_voter_down() {
     assert!(changes.len() == 2 && changes[1].committed_at.0 >= corrected_at_ms, "{changes:?}");
 }
 
-/// To the leader, this write looks like one from a caller whose clock is ahead. The second pause must not pass for the same caller.
+/// To the leader, this write looks like one from a caller whose clock is ahead. It must not pass for an earlier such caller.
 #[test]
 fn date_write_correctly_before_the_first_heartbeat_after_a_pause_of_both_clocks() {
     let (mut cluster, nodes @ [leader, ..]) = Cluster::start();
     let position = turn_on_feed(&mut cluster, Vec::new());
-    for _ in 0..2 {
+    for index in 0..2 {
+        let mut write = cluster.build_put_at(&position);
+        write.uuid = build_uuid(get_true_time_ms(&cluster) + 60_000, [index; 10]);
+        assert_dated_within_call(&mut cluster, ShardRequest::Write(write));
         pause_leader_during_outage(&mut cluster, nodes);
         let rule_id = cluster.network.isolate_node(leader);
         cluster.run_for(PAUSE);
@@ -243,17 +283,16 @@ fn date_write_correctly_before_the_first_heartbeat_after_a_pause_of_both_clocks(
 }
 
 #[test]
-fn delay_only_the_first_write_of_a_caller_whose_clock_is_ahead() {
+fn reject_no_write_of_a_caller_whose_clock_is_ahead() {
     let (mut cluster, _) = Cluster::start();
     let position = turn_on_feed(&mut cluster, Vec::new());
-    let results = Vec::from_iter((0..4).map(|index| {
-        let mut write = cluster.build_put_at(&position);
-        write.uuid = build_uuid(get_true_time_ms(&cluster) + 240_000, [index; 10]);
-        let result = cluster.call_leader(SHARD, ShardRequest::Write(write));
-        cluster.run_for(if index == 0 { 200 * MILLISECOND } else { 10 * SECOND });
-        result.err()
-    }));
-    assert_eq!(results, [Some(Rejection::Overloaded { retry_after_ms: 200 }), None, None, None]);
-    let change = read_changes(&mut cluster).pop().unwrap();
-    assert!(change.committed_at.0 < get_true_time_ms(&cluster), "{change:?}");
+    for index in 0..4 {
+        let (mut write, start_ms) = (cluster.build_put_at(&position), get_true_time_ms(&cluster));
+        write.uuid = build_uuid(start_ms + 240_000, [index; 10]);
+        cluster.call_leader(SHARD, ShardRequest::Write(write)).unwrap();
+        let end_ms = get_true_time_ms(&cluster);
+        assert!(end_ms - start_ms <= 250, "the write took {} ms", end_ms - start_ms);
+        let change = read_changes(&mut cluster).pop().unwrap();
+        assert!(change.committed_at.0 <= end_ms, "{change:?}");
+    }
 }

@@ -11,7 +11,9 @@ mod trimming;
 
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::codec::{self, Tagged};
-use zonemeta_protocol::{ChangeEncoder, CommitStamp, ParentLog, Position, STRIPE_PREFIX_BYTES, ShardId};
+use zonemeta_protocol::{
+    BucketId, ChangeEncoder, CommitStamp, ParentLog, Position, STRIPE_PREFIX_BYTES, ShardId,
+};
 use zonemeta_replication::row_keys::{CHANGE_LOG_SUFFIX, encode_shard_key};
 
 pub use self::trimming::ChangeLogBudget;
@@ -84,6 +86,11 @@ impl ObjectMachine {
     fn get_log_era(&self) -> u64 {
         let reconciled = &self.buckets.reconciled.value;
         reconciled.shard_era + reconciled.catalog.era
+    }
+
+    /// Returns a stamp above every change of the bucket that the shard or an ancestor has logged for its feed.
+    fn compute_bucket_log_end(&self, bucket_id: BucketId) -> CommitStamp {
+        self.buckets.get_log_end(bucket_id).max(self.log_tail.initial_end)
     }
 
     fn write_log_state(&mut self) {

@@ -121,9 +121,7 @@ impl ObjectMachine {
                 }
                 None => self.apply_feed_settings(&mut request)?,
             };
-            selected_end = request.bucket_id.map_or(self.log_tail.end, |bucket_id| {
-                self.buckets.get_log_end(bucket_id).max(self.log_tail.initial_end)
-            });
+            selected_end = request.bucket_id.map_or(self.log_tail.end, |id| self.compute_bucket_log_end(id));
         }
         let log_start = if request.hold_id.is_some() { state.get_first_retained() } else { state.start };
         skip_gap(&mut request, log_start, ChangeGap::Removed(log_start))?;
@@ -174,12 +172,12 @@ impl ObjectMachine {
         if request.skips_gaps {
             self.skip_old_changes(request, retention_s);
         }
-        Ok(self.pipeline.get_applied_stamp().subtract_ms(compute_expiry_age_ms(retention_s)))
+        Ok(self.subtract_age(self.pipeline.get_applied_stamp(), compute_expiry_age_ms(retention_s)))
     }
 
     fn skip_old_changes(&self, request: &mut ChangeLogRequest, retention_s: u64) {
         let retention_ms = retention_s.saturating_mul(1000);
-        request.start = request.start.max(self.pipeline.get_applied_stamp().subtract_ms(retention_ms));
+        request.start = request.start.max(self.subtract_age(self.pipeline.get_applied_stamp(), retention_ms));
     }
 }
 

@@ -148,6 +148,7 @@ impl ObjectMachine {
     /// Call before `merged` replaces `previous`, in the same proposal.
     pub(crate) fn record_descriptor_change(
         &mut self,
+        bucket_id: BucketId,
         previous: &BucketDescriptor,
         merged: &mut BucketDescriptor,
     ) {
@@ -161,7 +162,10 @@ impl ObjectMachine {
                 self.buckets.log_state.interruption_end = self.commit_clock.assign_stamp().get_successor();
                 self.write_log_state();
             }
-            (Some(_), Some(_)) if merged.status.state == BucketState::Deleted => self.pin_retention(),
+            (Some(_), Some(_)) if merged.status.state == BucketState::Deleted => {
+                merged.feed_end = Some(self.compute_bucket_log_end(bucket_id));
+                self.pin_retention();
+            }
             _ => {}
         }
     }

@@ -80,6 +80,25 @@ pub(super) fn compute_expiry_age_ms(retention_s: u64) -> u64 {
 }
 
 impl ObjectMachine {
+    /// Returns the stamp below which changes are older than `age_ms`, both at `now` and by the shard time. A brief forward
+    /// step of the wall clocks does not move the latter.
+    pub(super) fn subtract_age(&self, now: CommitStamp, age_ms: u64) -> CommitStamp {
+        // Without a retention, only a backup's hold keeps changes.
+        if age_ms == 0 {
+            return now;
+        }
+        now.min(CommitStamp::from_time(Timestamp(self.clock.time.get_wall_ms()))).subtract_ms(age_ms)
+    }
+
+    /// Whether the feed of a deleted bucket may still serve a change.
+    pub(crate) fn has_retained_changes(&self, bucket_id: BucketId) -> bool {
+        let Some(descriptor) = self.buckets.find_descriptor(bucket_id) else { return false };
+        descriptor.settings.feed.as_ref().zip(descriptor.feed_end).is_some_and(|(feed, end)| {
+            let age_ms = compute_expiry_age_ms(feed.retention_s);
+            end > self.subtract_age(self.commit_clock.get_reading(), age_ms).max(self.buckets.log_state.start)
+        })
+    }
+
     /// Returns the longest retention among the buckets that can have entries in the log.
     pub(super) fn compute_log_retention_s(&self) -> u64 {
         let state = &self.buckets.log_state;
@@ -112,7 +131,7 @@ impl ObjectMachine {
         let age_ms = compute_expiry_age_ms(retention_s);
         // A request can advance the commit clock beyond the median.
         let median_stamp = CommitStamp::from_time(Timestamp(context.median_clock.break_tie().earliest_ms));
-        let expiry_stamp = self.commit_clock.get_reading().min(median_stamp).subtract_ms(age_ms);
+        let expiry_stamp = self.subtract_age(self.commit_clock.get_reading().min(median_stamp), age_ms);
         let expiry_stamp = expiry_stamp.min(self.policy.value.find_held_log_start().unwrap_or(expiry_stamp));
         let is_due = start.max(self.buckets.log_state.first_stamp)
             < expiry_stamp.subtract_ms((age_ms / TRIM_DIVISOR).max(MIN_TRIM_INTERVAL_MS));

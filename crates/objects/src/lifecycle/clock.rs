@@ -95,38 +95,13 @@ impl LifecycleClock {
         has_downtime
     }
 
-    /// Returns the time of a new record. Of two clocks that disagree, it takes the later, unless neither this clock nor
-    /// `request_ms`, the time in the write's request ID, confirms that. `wall_ms` replaces an unknown median.
-    pub fn get_write_time(&self, median_clock: MedianClock, wall_ms: u64, request_ms: u64) -> Timestamp {
-        let ClockState { time_ms, step_ms, .. } = self.state;
-        let MedianClock { earliest_ms, latest_ms, .. } = median_clock;
-        let latest_ms = if latest_ms == u64::MAX { wall_ms } else { latest_ms };
-        let is_latest_wrong = time_ms > 0
-            && latest_ms > time_ms + step_ms.max(0) as u64 + MAX_STEP_INCREASE_MS
-            && earliest_ms + MAX_CORRECTION_MS >= time_ms;
-        Timestamp(time_ms.max(if is_latest_wrong {
-            request_ms.min(latest_ms).max(earliest_ms)
-        } else {
-            latest_ms
-        }))
+    /// No new record may be older, or it would expire early after the median has stepped back and forth. 0 before the start.
+    pub fn get_time(&self) -> Timestamp {
+        Timestamp(self.state.time_ms)
     }
 
     /// Returns a time that has certainly passed, or 0.
     pub fn get_expiry_time_ms(&self, median_clock: MedianClock) -> u64 {
         self.state.time_ms.min(median_clock.earliest_ms).saturating_sub(MAX_CORRECTION_MS)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn date_record_by_later_clock_until_median_is_known() {
-        let median_clock = MedianClock::new(1_795_000_000_000, 1_800_000_000_000);
-        let mut clock = LifecycleClock::new(ClockState::default(), None);
-        assert!(!clock.advance_time(MonotonicTime(0), median_clock));
-        let write_time = clock.get_write_time(median_clock, median_clock.earliest_ms, 0);
-        assert_eq!(write_time, Timestamp(median_clock.latest_ms));
     }
 }

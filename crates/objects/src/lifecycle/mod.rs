@@ -16,7 +16,7 @@ use std::sync::Arc;
 use zonemeta_protocol::{
     BucketId, BucketSettings, BucketState, LifecycleAges, MonotonicTime, Mutation, Position, Timestamp,
 };
-use zonemeta_replication::MachineContext;
+use zonemeta_replication::{MachineContext, MedianClock};
 use zonemeta_storage::{StorageError, StorageResult};
 
 pub(crate) use self::clock::ClockState;
@@ -38,6 +38,8 @@ use crate::write::Evaluation;
 const MAX_STEP_EXPIRY_COUNT: usize = 192;
 /// Replaces that while a voter is down or behind, which must later catch up on every expiry.
 const UNDER_REPLICATED_STEP_EXPIRY_COUNT: usize = 64;
+/// Bounds the log that a split waits for. The child starts a new pass over each bucket whose row is not copied.
+const MAX_COPIED_PROGRESS_BYTES: usize = 8 << 20;
 
 pub(crate) struct Lifecycle {
     /// `None` while no bucket of the shard has a rule.
@@ -122,7 +124,7 @@ impl ObjectMachine {
             .then_some(settings)
     }
 
-    /// Returns the `modified_at` of a write at `position`. `request_ms` is the time in its request ID, or 0.
+    /// Returns the `modified_at` of a write at `position`. `request_ms` is the time in its request ID.
     #[inline]
     pub(crate) fn get_write_time(
         &self,
@@ -130,17 +132,15 @@ impl ObjectMachine {
         position: &Position,
         request_ms: u64,
     ) -> Timestamp {
-        let median_clock = context.median_clock.break_tie();
-        let request_ms = request_ms.max(median_clock.earliest_ms);
+        let MedianClock { earliest_ms, latest_ms, .. } = self.compute_date_bounds(context);
+        // Of two clocks that disagree, the later counts only as far as the request confirms it.
+        let time = match latest_ms {
+            u64::MAX => context.get_timestamp(),
+            _ => Timestamp(request_ms.clamp(earliest_ms, latest_ms)),
+        };
         (self.lifecycle.clock.as_ref())
             .filter(|_| self.find_rule_settings(get_bucket_id(position)).is_some())
-            .map_or_else(
-                || match median_clock.latest_ms {
-                    u64::MAX => context.get_timestamp(),
-                    latest_ms => context.get_timestamp().max(Timestamp(request_ms.min(latest_ms))),
-                },
-                |clock| clock.get_write_time(context.median_clock, context.now.wall_ms, request_ms),
-            )
+            .map_or(time, |clock| time.max(clock.get_time()))
     }
 
     /// Makes a pass start in time for whatever `change` makes due.
@@ -198,11 +198,23 @@ impl ObjectMachine {
         );
     }
 
-    /// Lets the child that begins at `child_start` continue the passes.
+    /// Lets the child that begins at `child_start` continue the passes over its buckets.
     pub(crate) fn copy_lifecycle_progress(&mut self, child_start: &Position) {
-        let table = &self.buckets.lifecycle_progress;
-        for &bucket_id in table.0.keys() {
-            table.write_row(self.pipeline.open_proposal().1, child_start, bucket_id);
+        let mut copied_bytes = 0;
+        for bucket_id in Vec::from_iter(self.buckets.lifecycle_progress.0.keys().copied()) {
+            let has_child_slot = self.find_rule_settings(bucket_id).is_some()
+                && self
+                    .buckets
+                    .list_slots(bucket_id)
+                    .last()
+                    .is_some_and(|&slot| Position::new(slot, bucket_id, &[0xFF]) > *child_start);
+            if has_child_slot && copied_bytes < MAX_COPIED_PROGRESS_BYTES {
+                let (initial_bytes, table) =
+                    (self.pipeline.get_open_size_bytes(), &self.buckets.lifecycle_progress);
+                table.write_row(self.pipeline.open_proposal().1, child_start, bucket_id);
+                copied_bytes += self.pipeline.get_open_size_bytes() - initial_bytes;
+                self.seal_full_proposal();
+            }
         }
     }
 
@@ -213,16 +225,18 @@ impl ObjectMachine {
             return;
         }
         for bucket_id in Vec::from_iter(self.buckets.lifecycle_progress.0.keys().copied()) {
-            if self.find_rule_settings(bucket_id).is_none() {
+            // The next ticks remove the remaining rows.
+            if self.find_rule_settings(bucket_id).is_none() && !self.pipeline.is_open_proposal_full() {
                 self.buckets.lifecycle_progress.0.remove(&bucket_id);
                 self.write_progress_row(bucket_id);
             }
         }
+        self.seal_full_proposal();
         let buckets =
             Vec::from_iter(self.buckets.iter_descriptors(BucketId(0)).filter_map(|(bucket_id, _)| {
                 self.find_rule_settings(bucket_id).map(|settings| (bucket_id, settings.generation))
             }));
-        if buckets.is_empty() {
+        if buckets.is_empty() && self.buckets.lifecycle_progress.0.is_empty() {
             self.lifecycle.clock = None;
         }
         let now_ms = self.lifecycle.get_expiry_time_ms(context);

@@ -202,9 +202,13 @@ impl Shard {
         self.change_leader();
     }
 
+    pub fn prepare_split(&mut self, start: &Position) {
+        assert!(self.call_machine(|machine, context| machine.prepare_split(context, start)));
+    }
+
     /// Continues as the child of a split at `start`.
     pub fn become_child(&mut self, start: Position) {
-        assert!(self.call_machine(|machine, context| machine.prepare_split(context, &start)));
+        self.prepare_split(&start);
         self.commit_proposals();
         self.descriptor.range.start = start;
         self.change_leader();
@@ -320,6 +324,9 @@ pub fn list_all_versions(
         assert!(
             page.versions.len() + page.common_prefixes.len() <= request.max_keys.unwrap_or(1000) as usize
         );
+        let sizes =
+            page.versions.iter().map(|entry| entry.key.len() + entry.record.content.estimate_size_bytes());
+        assert!(sizes.sum::<usize>() < 4 << 20, "the page exceeds the default message limit of gRPC");
         all.versions.extend(page.versions);
         all.common_prefixes.extend(page.common_prefixes);
         request.continuation_token = page.next_continuation_token;

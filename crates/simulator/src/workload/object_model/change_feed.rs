@@ -200,7 +200,7 @@ impl World {
         self.activity.add_count("feeds_oversized_on_full_disk", self.model.feed.may_be_cut.into());
     }
 
-    fn may_lose_changes(&self) -> bool {
+    pub(super) fn may_lose_changes(&self) -> bool {
         self.model.feed.retention_s < LONG_RETENTION_S || self.model.feed.may_be_cut
     }
 

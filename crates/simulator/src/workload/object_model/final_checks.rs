@@ -227,7 +227,8 @@ impl World {
         operations.into_iter().try_for_each(|operation| self.fetch_output(operation).map(drop))
     }
 
-    /// Empties and deletes the bucket. Its garbage must outlive it, and then it must leave the catalog.
+    /// Empties and deletes the bucket. Its garbage must outlive it, and then it must leave the catalog, unless its feed
+    /// still has changes.
     fn check_purge(&mut self, bucket: &str, contents: BucketContents) -> CheckResult {
         let versions = contents
             .versions
@@ -263,6 +264,16 @@ impl World {
             self.fetch_output(Operation::AcknowledgeGarbage { bucket: bucket.into(), garbage_ids })?;
         }
         let deadline = self.get_time() + PURGE_TIMEOUT;
+        if self.model.feed.retention_s == super::change_feed::LONG_RETENTION_S {
+            self.run_until(deadline, |_| false)?;
+            let has_changes = !contents.versions.is_empty() && !self.may_lose_changes();
+            if has_changes && self.fetch_entry(bucket)?.deleted.is_empty() {
+                return Err(format!(
+                    "the deleted bucket {bucket} has left the catalog before its changes have expired"
+                ));
+            }
+            return Ok(());
+        }
         // A delayed creation can have added a current bucket.
         while !self.fetch_entry(bucket)?.deleted.is_empty() {
             if self.get_time() > deadline {
