@@ -66,19 +66,15 @@ class ClockFaultInjector(RunbookInjector):
             raise RunError(f"node {node.id} reports a clock error of {error_ms} ms; expected {expected_s} s")
 
     async def step_wall_clocks(self) -> None:
-        """One zone's clocks step before another zone's outage, or during it.
-
-        They are not ahead after a step during the outage, because `modified_at` may then be late in any bucket.
-        """
+        """One zone's clocks step before another zone's outage, or during it."""
         stepped_zone, lost_zone, _ = self.shuffle_zones()
         async with self.control_clocks(stepped_zone) as set_offsets:
-            for before_s, during_s in ((WALL_OFFSET_S,) * 2, (-WALL_OFFSET_S,) * 2, (0, -WALL_OFFSET_S)):
+            for before_sign, during_sign in ((1, 1), (-1, -1), (0, -1), (0, 1)):
+                before_s, during_s = before_sign * WALL_OFFSET_S, during_sign * WALL_OFFSET_S
                 set_offsets(before_s, 0)
                 await asyncio.gather(self.measure_write_availability([]), asyncio.sleep(STEP_INTERVAL_S))
                 await self.require_clock_error(stepped_zone[0], before_s)
                 self.stop_nodes(lost_zone, signal.SIGKILL)
-                for outage in self.outages[-len(lost_zone) :]:
-                    outage.clock_lead_s = max(before_s, 0)
                 await asyncio.gather(self.measure_write_availability(lost_zone), asyncio.sleep(STEP_INTERVAL_S))
                 set_offsets(during_s, 0)
                 await asyncio.gather(self.measure_write_availability(lost_zone), asyncio.sleep(STEP_INTERVAL_S))

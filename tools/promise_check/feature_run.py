@@ -8,7 +8,7 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from backup_workload import BackupOptions, BackupWorkload
-from check_feed import CLOCK_TOLERANCE_MS, check_feed, check_restore
+from check_feed import check_feed, check_restore
 from check_garbage import check_garbage, check_holds
 from check_responses import check_responses
 from client import Client, ClientConfig
@@ -86,10 +86,6 @@ def check_feature_calls(directory: Path, outages: list[Outage], statistics: Json
             o.start_s - SMALL_DISK_MARGIN_S < end_s and start_s < o.end_s + SMALL_DISK_MARGIN_S for o in full_disks
         ):
             violations.append(violation)
-    for put, lead_s in record.late_dates.values():
-        leads_s = [each.clock_lead_s for each in outages if each.start_s <= put.end_s and put.start_s <= each.end_s]
-        if lead_s > max(leads_s, default=0) + CLOCK_TOLERANCE_MS / 1000:
-            violations.append(Violation("lifecycle", f"modified_at is {lead_s:.1f} s after the put's answer", [put]))
     statistics["feature_call_count"] = sum(1 for _ in iterate_calls(directory.glob("*.jsonl")))
     statistics["features"] = {
         **record.counts,
@@ -98,6 +94,5 @@ def check_feature_calls(directory: Path, outages: list[Outage], statistics: Json
         "restores_elsewhere": len(record.restores),
         "restored_versions": sum(len(restore.entries) for restore in record.restores),
         "gaps": len(record.gaps),
-        "late_dates": len(record.late_dates),
     }
     return violations

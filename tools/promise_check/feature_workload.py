@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from check_feed import CLOCK_TOLERANCE_MS, RECORD_FIELDS, ExpectedChange, FeedRead, Restore, Target
 from client import Client, RunError
-from history import Call, Json, Violation, format_time_ms, get_time_ms
+from history import Json, Violation, format_time_ms, get_time_ms
 from model_workload import ROUNDS_PER_KEY, VOLUME_COUNT, ModelRecord, ModelWorkload, generate_model_key
 from object_model import KeyState, collect_blob_ids
 
@@ -31,8 +31,6 @@ class FeatureRecord(ModelRecord):
     holds: list[tuple[float, float]] = field(default_factory=list)
     # Each has the start and the end of a job that a gap in the feed has ended. Only a full disk excuses that.
     gaps: list[tuple[float, float, Violation]] = field(default_factory=list)
-    # By request ID, each put to a bucket with rules whose `modified_at` follows its answer, and by how many seconds.
-    late_dates: dict[str, tuple[Call, float]] = field(default_factory=dict)
     # Completed checks by name.
     counts: Counter[str] = field(default_factory=Counter)
 

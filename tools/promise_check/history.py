@@ -80,8 +80,6 @@ class Outage:
     end_s: float
     # Also allows `insufficient_storage` from every node.
     is_disk_full: bool = False
-    # How far another zone's clocks are ahead. Records of buckets with lifecycle rules may be dated that late.
-    clock_lead_s: float = 0
 
 
 @dataclass

@@ -100,12 +100,10 @@ class SettingsWorkload:
         call = await self.client.retry_until_definitive("get_object", request)
         if call.status != 200 and call.end_s < age_start_s + EXPIRY_AGE_S - AGE_TOLERANCE_S:
             self.report_violation("lifecycle", "a version expired early", put, call)
-        if call.status != 200:
+        if call.status == 200 and parse_time_ms(call.response["modified_at"]) > get_time_ms() + CLOCK_TOLERANCE_MS:
+            self.report_violation("lifecycle", "modified_at is in the future", put, call)
             return False
-        lead_s = (parse_time_ms(call.response["modified_at"]) - get_time_ms()) / 1000 + time.monotonic() - put.end_s
-        if lead_s > CLOCK_TOLERANCE_MS / 1000:
-            self.record.late_dates[put.request["request_id"]] = (put, lead_s)
-        return lead_s < EXPIRY_TIMEOUT_S
+        return call.status == 200
 
     async def expire_key(self, bucket: str, key: str, is_versioned: bool) -> list[Call]:
         """Replaces the record at about the time of its expiry, and waits until the rule has removed what it can."""
