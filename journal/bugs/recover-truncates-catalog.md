@@ -9,10 +9,10 @@ A proposal's catalog version could also count the entries of later proposals, wh
 Catalog pages were bounded by a count that ignored lifecycle rules, so one could exceed a frame.
 
 **Fix.** The planner merges the later entries of every answering node. It sends those beyond the first page in `StageCatalogEntries`, and the survivor refuses an order unless it has them all.
-[`paging.rs`](../../crates/protocol/src/paging.rs) ends a page by its encoded bytes, for these, for catalog pages and for both directions of the reconciliation.
+[`paging.rs`](../../crates/protocol/src/paging.rs) ends a page by its encoded bytes, for these, for catalog pages, for pages of `list_buckets` and for both directions of the reconciliation.
 
 **Remains.** At cluster version 6, a reconciliation cannot be paged, because 0.3.0 would end it at the first page. It now has only the deletions of the shard's own buckets.
 
 **Cost.** Each answering node sends the entries that the survivor lacks. A page's entries are encoded once more to measure them.
 
-**Tests.** `keep_copied_buckets_beyond_one_request_and_pause_their_rules`, `merge_the_copies_of_all_nodes`, `commit_no_catalog_version_before_its_entry` and `count_lifecycle_rules_toward_the_size_of_a_catalog_page`.
+**Tests.** `keep_copied_buckets_beyond_one_request_and_pause_their_rules`, `merge_the_copies_of_all_nodes`, `end_a_page_of_buckets_at_its_size_limit`, `commit_no_catalog_version_before_its_entry` and `count_lifecycle_rules_toward_the_size_of_a_catalog_page`.

@@ -5,7 +5,7 @@
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
     BucketPage, BucketSummary, CatalogQuery, ControlRequest, ControlResponse, Error, ErrorCode,
-    ListBucketPage, Operation, Output,
+    ListBucketPage, Operation, Output, paging,
 };
 
 use super::catalog::summarize_bucket;
@@ -39,7 +39,7 @@ impl BucketListTask {
         match self.fetch_page(context, event) {
             Ok(None) => return Ok(None),
             Ok(Some(page)) => {
-                if !self.add_page(page)? || self.max_count.is_some_and(|count| self.buckets.len() > count) {
+                if !self.add_page(page)? || self.count_page_buckets() < self.buckets.len() {
                     return Ok(Some(self.take_output()));
                 }
             }
@@ -95,11 +95,19 @@ impl BucketListTask {
         Ok(last_name.map(|name| self.start_after = name).is_some())
     }
 
+    /// Returns how many of `buckets` fit in the output.
+    fn count_page_buckets(&self) -> usize {
+        self.max_count
+            .map_or(self.buckets.len(), |max_count| paging::take_page(&self.buckets, max_count).len())
+    }
+
     fn take_output(&mut self) -> Output {
-        let mut buckets = std::mem::take(&mut self.buckets);
-        let Some(max_count) = self.max_count else { return Output::Buckets(buckets) };
-        let has_more = buckets.len() > max_count;
-        buckets.truncate(max_count);
+        let (page_count, mut buckets) = (self.count_page_buckets(), std::mem::take(&mut self.buckets));
+        if self.max_count.is_none() {
+            return Output::Buckets(buckets);
+        }
+        let has_more = buckets.len() > page_count;
+        buckets.truncate(page_count);
         let next_continuation_token = buckets.last().filter(|_| has_more).map(|bucket| bucket.name.clone());
         Output::BucketPage(BucketPage { buckets, next_continuation_token })
     }

@@ -344,6 +344,21 @@ fn end_a_page_of_buckets_with_a_token_only_if_another_bucket_follows() {
 }
 
 #[test]
+fn end_a_page_of_buckets_at_its_size_limit() {
+    let mut entry = build_entry(&[], Some(1));
+    let rule = LifecycleRule { prefix: "p".repeat(80), expire_after_s: Some(60), ..Default::default() };
+    entry.updates.published.lifecycle_rules = vec![rule; 100];
+    let entries = (0..200).map(|index| CatalogEntry { name: format!("bucket-{index:03}"), ..entry.clone() });
+    let mut harness = Harness::new();
+    harness.submit(Operation::ListBucketPage(ListBucketPage::default()));
+    let sent = harness.take_any_request();
+    harness.answer(&sent, Ok(Reply::Control(Box::new(ControlResponse::Entries(entries.collect())))));
+    let Output::BucketPage(page) = harness.take_output() else { panic!("expected Output::BucketPage") };
+    assert!(codec::measure_tagged_bytes(&page) < paging::PAGE_BYTES + (32 << 10));
+    assert_eq!(page.next_continuation_token, page.buckets.last().map(|bucket| bucket.name.clone()));
+}
+
+#[test]
 fn repeat_a_rejected_query_at_another_node_and_a_refused_one_at_the_controller() {
     let mut harness = Harness::new();
     harness.submit(build_list(0));
