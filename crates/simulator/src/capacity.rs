@@ -31,6 +31,10 @@ impl ServiceQueue {
         self.busy_until.saturating_sub(time)
     }
 
+    pub fn count_queued_items(&self, time: Nanos) -> u64 {
+        self.get_delay(time).checked_div(self.item_time).unwrap_or(0)
+    }
+
     pub fn add_items(&mut self, time: Nanos, item_count: u64) {
         self.total_item_count += item_count;
         let start_time = self.busy_until.max(time);
@@ -44,6 +48,12 @@ impl World {
     pub fn limit_packet_rate(&mut self, node: usize, end_time: Nanos) {
         let packet_time = self.draw_item_time();
         self.network.interfaces[node].limit_speed(packet_time, end_time);
+    }
+
+    /// Ranges from a light load to an overload, at the byte rate of a fault run.
+    pub fn limit_bandwidth(&mut self, node: usize, end_time: Nanos) {
+        let bytes_per_second = self.random.draw_log_uniform(5_000..=500_000);
+        self.network.limit_byte_rate(node, bytes_per_second, end_time);
     }
 
     pub fn limit_processor_speed(&mut self, node: usize, end_time: Nanos) {

@@ -59,6 +59,7 @@ pub static FAULTS: &[Fault] = &[
     define_fault("worker_pause", Nodes(World::pause_worker)),
     define_fault("slow_disk", Nodes(|world, node, end| world.get_conditions(node).disk_slow_until = end)),
     define_fault("slow_network", Nodes(World::limit_packet_rate)),
+    define_fault("low_bandwidth", Nodes(World::limit_bandwidth)),
     define_fault("slow_processor", Nodes(World::limit_processor_speed)),
     define_fault("hung_disk", Nodes(|world, node, end| world.get_conditions(node).disk_hung_until = end)),
     define_fault("io_error", Nodes(World::start_io_errors)),

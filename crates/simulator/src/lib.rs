@@ -2,6 +2,7 @@
 //!
 //! A run is one thread and a function of its seed. docs/development/simulator.md describes the model and the checks.
 
+mod backlog;
 mod capacity;
 mod churn;
 mod clients;
@@ -65,6 +66,11 @@ pub fn run_churn_seed(seed: u64) -> RunReport {
 /// Like [`run_seed`], but the only fault is a zone's long outage, on small disks.
 pub fn run_long_outage_seed(seed: u64) -> RunReport {
     run_world(World::create_for_long_outage(seed), World::run_long_outage)
+}
+
+/// Like [`run_seed`], but the only fault is a zone's loss after a burst of writes over slow links.
+pub fn run_backlog_seed(seed: u64) -> RunReport {
+    run_world(World::create_for_backlog(seed), World::run_backlog)
 }
 
 fn run_world(mut world: World, run: fn(&mut World) -> CheckResult) -> RunReport {

@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
-use zonemeta_simulator::{Counters, RunReport, run_churn_seed, run_long_outage_seed, run_seed};
+use zonemeta_simulator::{
+    Counters, RunReport, run_backlog_seed, run_churn_seed, run_long_outage_seed, run_seed,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,6 +29,9 @@ struct Arguments {
     /// Keep a zone down for 20 outcome retentions on small disks, instead of injecting random faults
     #[arg(long, conflicts_with = "churn")]
     long_outage: bool,
+    /// Lose a zone after a burst of writes over slow links, instead of injecting random faults
+    #[arg(long, conflicts_with_all = ["churn", "long_outage"])]
+    backlog: bool,
     /// Default: the number of cores
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -162,6 +167,7 @@ fn main() -> ExitCode {
     let run_seed = match (arguments.churn, arguments.long_outage) {
         (true, _) => run_churn_seed,
         (_, true) => run_long_outage_seed,
+        _ if arguments.backlog => run_backlog_seed,
         _ => run_seed,
     };
     let summary = run_seeds(run_seed, arguments.seeds, thread_count, max_failure_count, timeout);

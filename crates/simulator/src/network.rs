@@ -1,10 +1,15 @@
 //! The links between hosts. Hosts are the machines, by index, followed by the application clients.
 
+use std::collections::BTreeMap;
+
 use zonemeta_protocol::{DelayClass, MonotonicTime, WritePacer};
 
 use crate::capacity::{HANDSHAKE_PACKET_COUNT, HANDSHAKE_ROUND_TRIP_COUNT, MAX_PACKET_DELAY, ServiceQueue};
 use crate::random::Random;
 use crate::time::{MILLISECOND, Nanos, SECOND};
+
+/// A frame is dropped if this many bytes wait for its link, as in the queue of a peer connection.
+const MAX_QUEUED_FRAME_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Channel {
@@ -88,6 +93,8 @@ pub struct Network {
     latency: Nanos,
     /// By host. One queue serves the packets of both directions.
     pub interfaces: Vec<ServiceQueue>,
+    /// By sender and receiver, the peer connections whose byte rate has been limited. An item is a byte.
+    frame_queues: BTreeMap<(usize, usize), ServiceQueue>,
     pub loss: TimedProbability,
     /// By host, for both directions.
     pub host_losses: Vec<TimedProbability>,
@@ -108,6 +115,7 @@ impl Network {
             links: vec![LinkState::default(); 2 * host_count * host_count],
             latency,
             interfaces: vec![ServiceQueue::default(); host_count],
+            frame_queues: BTreeMap::new(),
             loss: TimedProbability::default(),
             host_losses: vec![TimedProbability::default(); host_count],
             added_latency: 0,
@@ -150,6 +158,25 @@ impl Network {
         })
     }
 
+    /// Limits the peer frames on each link from and to `node` until `end_time`. Heartbeats bypass these queues.
+    pub fn limit_byte_rate(&mut self, node: usize, bytes_per_second: u64, end_time: Nanos) {
+        for peer in (0..self.host_count).filter(|&peer| peer != node) {
+            for (from, to) in [(node, peer), (peer, node)] {
+                let queue = self.frame_queues.entry((from, to)).or_default();
+                queue.limit_speed(SECOND / bytes_per_second, end_time);
+            }
+        }
+    }
+
+    /// Returns how long a frame waits for the byte rate of `link`, or `None` if its queue is full.
+    pub fn queue_frame(&mut self, link: Link, time: Nanos, size_bytes: usize) -> Option<Nanos> {
+        let Some(queue) = self.frame_queues.get_mut(&(link.from, link.to)) else { return Some(0) };
+        (queue.count_queued_items(time) < MAX_QUEUED_FRAME_BYTES).then(|| {
+            queue.add_items(time, size_bytes as u64);
+            queue.get_delay(time)
+        })
+    }
+
     /// Sends a TCP acknowledgement that no data accompanies.
     pub fn send_acknowledgement(&mut self, link: Link, time: Nanos) {
         self.queue_packets(link, time, 1);
@@ -166,7 +193,18 @@ impl Network {
 
     /// Returns when a message sent at `time` arrives, or `None` if it is lost.
     pub fn draw_delivery_time(&mut self, link: Link, time: Nanos, random: &mut Random) -> Option<Nanos> {
-        let queueing_delay = self.queue_packets(link, time, 1)?;
+        self.draw_delayed_delivery_time(link, time, 0, random)
+    }
+
+    /// Like [`Network::draw_delivery_time`], for a message that also waits for `frame_delay`.
+    pub fn draw_delayed_delivery_time(
+        &mut self,
+        link: Link,
+        time: Nanos,
+        frame_delay: Nanos,
+        random: &mut Random,
+    ) -> Option<Nanos> {
+        let queueing_delay = frame_delay + self.queue_packets(link, time, 1)?;
         let is_lengthened = link.from != link.to && time < self.added_latency_end_time;
         let added_latency = if is_lengthened { self.added_latency } else { 0 };
         let delivery_time =

@@ -157,7 +157,14 @@ impl World {
         }
         let node = get_node_index(to);
         let link = Link { channel, from, to: node };
-        let Some(time) = self.network.draw_delivery_time(link, self.get_time(), &mut self.random) else {
+        let time = self.get_time();
+        let frame_delay = match &message {
+            Message::Frame { bytes, .. } => self.network.queue_frame(link, time, bytes.len()),
+            _ => Some(0),
+        };
+        let Some(time) = frame_delay
+            .and_then(|delay| self.network.draw_delayed_delivery_time(link, time, delay, &mut self.random))
+        else {
             return;
         };
         if let Some(time) = self.network.draw_duplicate_time(time, &mut self.random) {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use zonemeta_simulator::{Counters, run_churn_seed, run_long_outage_seed, run_seed};
+use zonemeta_simulator::{Counters, run_backlog_seed, run_churn_seed, run_long_outage_seed, run_seed};
 
 fn check_seeds(seeds: Range<u64>) {
     let mut activity = Counters::default();
@@ -45,6 +45,17 @@ fn survive_zone_loss_during_churn() {
             run_churn_seed(seed).failure,
             None,
             "reproduce with zonemeta-simulator --churn --seeds {seed} --trace"
+        );
+    }
+}
+
+#[test]
+fn survive_zone_loss_behind_backlog() {
+    for seed in 0..4 {
+        assert_eq!(
+            run_backlog_seed(seed).failure,
+            None,
+            "reproduce with zonemeta-simulator --backlog --seeds {seed} --trace"
         );
     }
 }
