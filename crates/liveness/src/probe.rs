@@ -26,6 +26,41 @@ pub struct Probe {
     is_response: bool,
 }
 
+/// A position in the data that one worker has sent to a peer. Its probe returns once the peer has read that data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Marker {
+    /// Below 2^62.
+    pub offset: u64,
+    /// Otherwise the peer may hold the response until it shares the packet of another frame.
+    pub is_urgent: bool,
+}
+
+/// Bits of [`Probe::tick`]. Every release returns that field unchanged, so markers need no cluster version.
+const MARKER_FLAG: u64 = 1 << 63;
+const URGENT_FLAG: u64 = 1 << 62;
+
+impl Probe {
+    pub fn from_marker(worker_index: u16, nonce: u64, marker: Marker) -> Probe {
+        let tick = MARKER_FLAG | if marker.is_urgent { URGENT_FLAG } else { 0 } | marker.offset;
+        Probe { worker_index, nonce, tick, is_response: false }
+    }
+
+    pub fn find_marker(&self) -> Option<Marker> {
+        let marker =
+            Marker { offset: self.tick & (URGENT_FLAG - 1), is_urgent: self.tick & URGENT_FLAG != 0 };
+        (self.tick & MARKER_FLAG != 0).then_some(marker)
+    }
+
+    /// Returns `None` for a response.
+    pub fn build_response(self) -> Option<Probe> {
+        (!self.is_response).then_some(Probe { is_response: true, ..self })
+    }
+
+    pub fn has_nonce(&self, nonce: u64) -> bool {
+        self.nonce == nonce
+    }
+}
+
 /// One worker's unanswered probes to one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProbeReport {
@@ -36,6 +71,17 @@ pub struct ProbeReport {
     pub late_count: u8,
     /// Whether no response at all arrives, so that the peer counts as down.
     pub is_unreachable: bool,
+}
+
+impl ProbeReport {
+    /// Makes `reports` cover data that has waited for `queue_delay` before it is sent to `peer`.
+    pub fn add_queue_delay(reports: &mut Vec<ProbeReport>, peer: &PeerView, queue_delay: Duration) {
+        let (peer_id, delay) = (peer.node_id, queue_delay.saturating_sub(4 * peer.round_trip));
+        match reports.iter_mut().find(|report| report.peer_id == peer_id) {
+            Some(report) => report.delay = report.delay.max(delay),
+            None => reports.push(ProbeReport { peer_id, delay, late_count: 0, is_unreachable: false }),
+        }
+    }
 }
 
 struct ProbedPeer {
@@ -78,11 +124,8 @@ impl Prober {
         Some(Probe { worker_index, nonce, tick, is_response: false })
     }
 
-    /// Returns the response, if `probe` is a request. `nonce` is the local incarnation's.
-    pub fn handle_probe(&mut self, from: NodeId, probe: Probe, nonce: u64) -> Option<Probe> {
-        if !probe.is_response {
-            return Some(Probe { is_response: true, ..probe });
-        }
+    /// `nonce` is the local incarnation's.
+    pub fn handle_response(&mut self, from: NodeId, probe: Probe, nonce: u64) {
         if let Some(peer) = self.peers.get_mut(&from).filter(|_| probe.nonce == nonce)
             && peer.unanswered_tick.is_some_and(|tick| tick <= probe.tick)
         {
@@ -93,7 +136,6 @@ impl Prober {
                 peer.unanswered_tick.is_some() && delay >= HEARTBEAT_INTERVAL * TICKS_PER_PROBE as u32;
             peer.late_count = if is_late { peer.late_count.saturating_add(1) } else { 0 };
         }
-        None
     }
 
     /// Call once per [`HEARTBEAT_INTERVAL`]. An outage that heartbeats show too is forgotten, so that it delays no
@@ -139,7 +181,7 @@ mod tests {
                 .fold(late_count, u8::max);
             pending.extend(prober.take_due_probe(&peer, 0, 0));
             for probe in pending.extract_if(.., |probe| is_answered(tick, tick - probe.tick)) {
-                prober.handle_probe(peer.node_id, Probe { is_response: true, ..probe }, 0);
+                prober.handle_response(peer.node_id, Probe { is_response: true, ..probe }, 0);
             }
         }
         late_count

@@ -1,12 +1,13 @@
 //! The unit that one node sends to another. It batches the messages of all shards.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use zonemeta_liveness::{ArbitrationMessage, Incarnation, Probe, Witness};
-use zonemeta_protocol::MIN_WIRE_VERSION;
-use zonemeta_replication::ShardMessage;
+use zonemeta_protocol::{MIN_WIRE_VERSION, codec};
+use zonemeta_replication::{MAX_ENTRY_BYTES, ShardMessage};
 
 use crate::WorkerAssignment;
 use crate::join::JoinMessage;
+use crate::link::Fragment;
 use crate::worker::FenceMessage;
 use crate::worker::{RelayId, RelayMessage};
 
@@ -14,6 +15,7 @@ use crate::worker::{RelayId, RelayMessage};
 pub(crate) const TARGET_PEER_FRAME_BYTES: usize = 256 << 10;
 /// Leaves room for an entry with the largest record and the largest superseded record.
 pub const MAX_PEER_FRAME_BYTES: usize = 8 << 20;
+const _: () = assert!(MAX_ENTRY_BYTES + 2 * TARGET_PEER_FRAME_BYTES <= MAX_PEER_FRAME_BYTES);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerFrame(pub(crate) FrameBody);
@@ -52,6 +54,36 @@ pub(crate) enum FrameBody {
         fence_digest: u64,
         message: ArbitrationMessage,
     },
+    Fragment(Fragment),
+}
+
+/// What a frame of replication says about its sender.
+#[derive(Clone, Copy)]
+pub(crate) struct FrameHeader {
+    pub cluster_version: u32,
+    pub fence_digest: u64,
+    pub sender: Witness,
+}
+
+impl FrameHeader {
+    pub fn build_frame(self, messages: Vec<ShardMessage>) -> PeerFrame {
+        PeerFrame::build_replication(self.cluster_version, self.fence_digest, self.sender, messages)
+    }
+}
+
+struct PreparedFrame<'a> {
+    frame: &'a PeerFrame,
+    is_tagged: bool,
+}
+
+impl Serialize for PreparedFrame<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.is_tagged && !codec::has_names(serializer.is_human_readable()) {
+            codec::request_tagging();
+            return serializer.serialize_unit();
+        }
+        self.frame.serialize(serializer)
+    }
 }
 
 impl PeerFrame {
@@ -107,6 +139,14 @@ impl PeerFrame {
         }
     }
 
+    /// Returns a value with the encoding of this frame, for [`codec::encode_message`]. It saves the positional pass of a
+    /// frame that is known to be tagged.
+    pub fn prepare_encoding(&self) -> impl Serialize {
+        let is_tagged = matches!(&self.0, FrameBody::Relay(messages)
+            if messages.iter().any(|(_, message)| !message.is_on_hot_path()));
+        PreparedFrame { frame: self, is_tagged }
+    }
+
     pub fn is_join_message(&self) -> bool {
         matches!(self.0, FrameBody::Join(_))
     }
@@ -115,6 +155,10 @@ impl PeerFrame {
     pub fn split_by_worker(self, assignment: &WorkerAssignment) -> Vec<(usize, PeerFrame)> {
         let worker_count = assignment.get_worker_count();
         let (cluster_version, fence_digest) = self.get_requirements();
+        let find_worker = |shard_id, is_to_standby| match is_to_standby {
+            true => assignment.find_standby_worker(shard_id),
+            false => assignment.find_shard_worker(shard_id),
+        };
         match self.0 {
             FrameBody::Replication { sender, messages }
             | FrameBody::VersionedReplication { sender, messages, .. }
@@ -123,11 +167,7 @@ impl PeerFrame {
             {
                 let mut parts = vec![Vec::new(); worker_count];
                 for message in messages {
-                    let worker_index = match message.to.is_standby() {
-                        true => assignment.find_standby_worker(message.shard_id),
-                        false => assignment.find_shard_worker(message.shard_id),
-                    };
-                    parts[worker_index].push(message);
+                    parts[find_worker(message.shard_id, message.to.is_standby())].push(message);
                 }
                 let parts = parts.into_iter().enumerate().filter(|(_, messages)| !messages.is_empty());
                 parts
@@ -146,6 +186,9 @@ impl PeerFrame {
                 messages.into_iter().map(build_part).collect()
             }
             FrameBody::Probe(probe) => vec![(usize::from(probe.worker_index) % worker_count, self)],
+            FrameBody::Fragment(ref fragment) => {
+                vec![(find_worker(fragment.shard_id, fragment.is_to_standby), self)]
+            }
             body => vec![(crate::DUTY_WORKER_INDEX, PeerFrame(body))],
         }
     }

@@ -48,6 +48,8 @@ pub struct NodeSettings {
     /// The requests that a worker evaluates per round, in units of one cached get. At least 1. Longer rounds
     /// make larger batches under overload, and delay peer frames more.
     pub round_cost: usize,
+    /// The data that a worker may have in transit to a peer before it has measured their link.
+    pub initial_send_window_bytes: usize,
     /// From this latency on, [`crate::Worker::take_slow_requests`] reports a request.
     pub slow_request_threshold: Duration,
     /// The shards whose replicas start in quarantine.
@@ -85,6 +87,7 @@ impl NodeSettings {
             min_free_bytes: None,
             busy_message_count: 150,
             round_cost: 1024,
+            initial_send_window_bytes: 64 << 10,
             slow_request_threshold: NodeSettings::DEFAULT_SLOW_REQUEST_THRESHOLD,
             quarantined_shards: BTreeSet::new(),
             log: LogOptions::default(),

@@ -136,8 +136,8 @@ impl Shard {
         }
     }
 
-    /// Drops the service if it is `service_id`, because its state machine has lost a read that every request
-    /// needs to a damaged block. The next one starts once all its proposals are applied.
+    /// Drops the service if it is `service_id`, because its state machine has lost a proposal, or a read that every
+    /// request needs. The next one starts once all its proposals are applied.
     pub fn restart_service(&mut self, effect_buffer: &mut EffectBuffer, service_id: u64) {
         if let Some(mut service) = self.service.take_if(|service| service.id == service_id) {
             service.reject_callers(effect_buffer);
@@ -301,6 +301,11 @@ impl Shard {
         if let Some(service) = &mut self.service {
             service.resume_requests(context, &self.replica, effect_buffer)?;
             service.propose_entries(context, &mut self.replica, effect_buffer);
+            if service.proposal_error.is_some() {
+                let service_id = service.id;
+                self.restart_service(effect_buffer, service_id);
+                return self.advance(node, context, effect_buffer);
+            }
             self.replica.expedite_standby_change(context);
             if self.replica.is_transferring() && !service.has_mutation_callers() {
                 self.replica.order_transfer(context);

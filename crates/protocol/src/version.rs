@@ -68,6 +68,8 @@ pub enum Feature {
     RecordedCredentials,
     /// [`crate::Condition::IfUnchanged`], and the fingerprints of relocated bytes in exports and backups.
     SafeRestores,
+    /// A peer frame may be divided, so that control messages pass between its parts.
+    FrameFragments,
 }
 
 impl Feature {

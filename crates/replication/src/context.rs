@@ -1,6 +1,6 @@
 //! What all replicas of one worker share: their inputs, their limits and the effects that they produce.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,11 +14,13 @@ use crate::shard_finder::ShardFinder;
 use crate::shared_flush::SharedFlush;
 use crate::{
     ChildReplica, JobOutput, LogRecord, RangeClaims, RepairPacer, ReplicaId, ReplicaTombstones,
-    RollbackChecks, ShardMessage, SpaceLimits,
+    RollbackChecks, ShardMessage, SpaceLimits, StreamId,
 };
 
 #[derive(Clone, Debug)]
 pub struct ReplicationSettings {
+    /// A larger proposal is refused. Only tests lower it.
+    pub max_entry_bytes: usize,
     /// Row bytes per snapshot message.
     pub snapshot_chunk_bytes: usize,
     /// The least that the receiver of a snapshot makes durable at once. The engine would merge smaller tables again.
@@ -35,6 +37,7 @@ pub struct ReplicationSettings {
 impl Default for ReplicationSettings {
     fn default() -> ReplicationSettings {
         ReplicationSettings {
+            max_entry_bytes: crate::MAX_ENTRY_BYTES,
             snapshot_chunk_bytes: 256 << 10,
             snapshot_commit_bytes: 16 << 20,
             repair_bytes_per_second: u64::MAX,
@@ -93,6 +96,10 @@ pub struct ReplicaContext {
     pub are_peers_stale: bool,
 
     pub messages: Vec<(NodeId, ShardMessage)>,
+    /// The streams with messages that wait for their links. A shard advances when one of its streams leaves this set.
+    pub blocked_streams: BTreeSet<StreamId>,
+    /// By peer, the data that may be in transit. Empty once the links can divide a message themselves.
+    pub send_windows: BTreeMap<NodeId, usize>,
     pub repair: RepairPacer,
     pub jobs: Vec<(ShardId, ReplicaId, ReplicaJob)>,
     /// Oldest first.
@@ -155,6 +162,8 @@ impl ReplicaContext {
             recovery: Default::default(),
             are_peers_stale: true,
             messages: Vec::new(),
+            blocked_streams: BTreeSet::new(),
+            send_windows: BTreeMap::new(),
             jobs: Vec::new(),
             log_buffer: Vec::new(),
             log_write_number: 1,

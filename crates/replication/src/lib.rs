@@ -38,6 +38,7 @@ mod space_limits;
 mod standby;
 mod state_machine;
 mod stored_types;
+mod stream;
 mod superseded;
 mod tombstones;
 
@@ -61,5 +62,6 @@ pub use rollback::{
 pub use space_limits::SpaceLimits;
 pub use standby::{Standby, Standbys};
 pub use state_machine::*;
+pub use stream::{AppendRange, StreamId};
 pub use superseded::{RecoveryView, SupersededData};
 pub use tombstones::ReplicaTombstones;

@@ -36,6 +36,9 @@ pub struct RequestRead {
     pub function: RequestReadFunction,
 }
 
+/// The most that a [`Proposal`] may hold. Its entry then fits in a peer frame, also behind a batch of other messages.
+pub const MAX_ENTRY_BYTES: usize = (8 << 20) - (512 << 10);
+
 /// The content of one log entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Proposal {

@@ -183,6 +183,7 @@ impl Scenario {
         settings.min_free_bytes = Some(8 << 20);
         settings.log.segment_bytes = random.draw_log_uniform(8 << 10..=128 << 10);
         settings.replication.snapshot_chunk_bytes = random.choose_item(&[2 << 10, 8 << 10, 64 << 10]);
+        settings.initial_send_window_bytes = settings.replication.snapshot_chunk_bytes;
         settings.replication.snapshot_commit_bytes = settings.replication.snapshot_chunk_bytes as u64 / 4;
         settings.replication.repair_bytes_per_second = random.choose_item(&[256 << 10, 8 << 20]);
         settings.replication.leader_return_delay =

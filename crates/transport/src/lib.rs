@@ -40,4 +40,4 @@ pub use tls::{TlsContext, TlsFiles};
 /// The largest frame that a client accepts from a node.
 pub const MAX_RESPONSE_BYTES: usize = 64 << 20;
 
-const FRAME_HEADER_BYTES: usize = 4;
+pub const FRAME_HEADER_BYTES: usize = 4;

@@ -61,6 +61,8 @@ pub(crate) struct Service {
     replica_requests: Vec<(u64, ReplyId, BuildReply)>,
     split_requests: VecDeque<SplitRequest>,
     proposed_split: Option<ProposedSplit>,
+    /// Why the replica has refused a proposal. The machine's state includes that proposal, so the service must end.
+    pub proposal_error: Option<String>,
     /// The median clock, and the fullest disk of a voter. A round's requests share one time, and one lookup
     /// of these in the liveness view.
     voter_summary: Option<(Now, MedianClock, DiskFullness)>,
@@ -121,6 +123,7 @@ impl Service {
             replica_requests: Vec::new(),
             split_requests: VecDeque::new(),
             proposed_split: None,
+            proposal_error: None,
             voter_summary: None,
             row_error: None,
         })
@@ -281,14 +284,23 @@ impl Service {
         effect_buffer: &mut EffectBuffer,
     ) {
         // After a split, a row change might belong to the child.
-        let may_propose = self.proposed_split.is_none() && self.row_error.is_none();
+        let may_propose =
+            self.proposed_split.is_none() && self.row_error.is_none() && self.proposal_error.is_none();
         while let Some(proposal) =
             self.call_machine(context, replica, effect_buffer, |machine, machine_context| {
                 if may_propose { machine.take_proposal(machine_context) } else { None }
             })
             && self.row_error.is_none()
         {
-            replica.propose_changes(&proposal);
+            if let Err(error) = replica.propose_changes(context, &proposal) {
+                tracing::error!(
+                    shard_id = replica.get_descriptor().id.0,
+                    "refused a proposal: {}",
+                    error.message
+                );
+                self.proposal_error = Some(error.message);
+                return;
+            }
             self.proposal_samples.push_back(effect_buffer.mutation_bytes.start_sample(context.now.monotonic));
         }
     }

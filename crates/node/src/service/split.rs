@@ -92,6 +92,14 @@ impl Service {
                     if self.row_error.is_some() {
                         return replica.resume_standbys();
                     }
+                    if let Some(reason) = self.proposal_error.clone() {
+                        replica.resume_standbys();
+                        if let Some(pending) = self.callers.remove(&reply_id) {
+                            effect_buffer
+                                .answer_caller(pending.caller, Err(Rejection::InvalidArgument(reason)));
+                        }
+                        return;
+                    }
                     let log_index = replica.propose_split(child_id, start.clone());
                     self.proposed_split = Some(ProposedSplit { log_index, start: start.clone() });
                 }

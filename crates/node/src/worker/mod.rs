@@ -7,6 +7,7 @@ mod control;
 mod damage;
 mod duty_handle;
 mod leader_hints;
+mod links;
 mod long_reads;
 mod maintenance;
 mod membership;
@@ -50,7 +51,7 @@ use self::readiness::Readiness;
 pub(crate) use self::rebuild::{Rebuild, is_recovered_since};
 pub(crate) use self::recovery_fence::{FenceMessage, NodeFences};
 use self::relay::Relay;
-pub(crate) use self::relay::{RelayId, RelayMessage};
+pub(crate) use self::relay::{RelayEnvelope, RelayId, RelayMessage};
 pub use self::statistics::WorkerStatistics;
 use crate::admission::{EffectBuffer, RequestQueue};
 use crate::checkpoint::{CheckpointCounters, LogProgress};
@@ -94,6 +95,7 @@ pub struct Worker {
     effect_buffer: EffectBuffer,
     long_reads: long_reads::LongReads,
     relay: Relay,
+    links: links::Links,
     shards: FxHashMap<ShardId, Shard>,
     standbys: Standbys,
     /// Shards that have had an input since they last advanced.
@@ -147,6 +149,7 @@ impl Worker {
             pacing: Pacing::default(),
             long_reads: Default::default(),
             relay: Relay::default(),
+            links: Default::default(),
             damage: DamageState::default(),
             protection,
             maintenance: Maintenance::default(),
@@ -214,6 +217,7 @@ impl Worker {
             if is_tick_due {
                 self.handle_tick()?;
                 self.expire_relayed_requests();
+                self.tick_links();
                 self.run_duty(|duties, worker| duties.catalog.reject_expired_queries(worker));
                 self.reject_expired_long_reads()?;
                 self.advance_shards()?;
@@ -231,6 +235,7 @@ impl Worker {
         }
         self.run_duty(|duties, worker| duties.catalog.advance_queries(worker));
         self.send_relay_frames();
+        self.send_backlogs();
         self.attach_leader_hints();
         self.effect_buffer.take_effects(effects);
         Ok(())

@@ -7,7 +7,7 @@ use zonemeta_storage::StorageResult;
 
 use super::Worker;
 use crate::join::JoinMessage;
-use crate::peer_frame::{FrameBody, TARGET_PEER_FRAME_BYTES};
+use crate::peer_frame::{FrameBody, FrameHeader, TARGET_PEER_FRAME_BYTES};
 use crate::{Effect, Input, PeerFrame};
 
 /// Logging and applying this many bytes takes about as long as a cached get.
@@ -52,13 +52,12 @@ impl Worker {
             FrameBody::Relay(messages) => messages
                 .into_iter()
                 .try_for_each(|(id, message)| self.handle_relay_message(from, id, message))?,
-            FrameBody::Probe(probe) => {
-                if let Some(response) =
-                    self.maintenance.prober.handle_probe(from, probe, self.protection.get_incarnation().nonce)
+            FrameBody::Probe(probe) => self.handle_probe(from, probe),
+            FrameBody::Fragment(fragment) => {
+                if let Some(frame) =
+                    self.links.assembler.add_fragment(self.context.now.monotonic, from, fragment)
                 {
-                    self.effect_buffer
-                        .effects
-                        .push(Effect::Send { to: from, frame: PeerFrame(FrameBody::Probe(response)) });
+                    self.handle_frame(from, frame)?;
                 }
             }
             FrameBody::SpaceGrant(size_bytes) => {
@@ -125,21 +124,28 @@ impl Worker {
         Ok(())
     }
 
-    /// Sends the replicas' messages, in one frame per peer unless they are large.
+    /// Sends the replicas' messages, in one frame per peer unless they are large. Data may wait for its link.
     pub(super) fn send_frames(&mut self) {
+        self.drop_unfenced_messages();
         let mut messages = std::mem::take(&mut self.context.messages);
         messages.sort_by_key(|&(to, _)| to);
         let mut pending = messages.drain(..).peekable();
         while let Some(&(to, _)) = pending.peek() {
+            let is_open = self.protection.is_link_open(&self.context, to);
             let (mut batch, mut size_bytes) = (Vec::new(), 0);
             while let Some((_, message)) =
                 pending.next_if(|(next, _)| *next == to && size_bytes < TARGET_PEER_FRAME_BYTES)
             {
-                size_bytes += message.estimate_size_bytes();
-                batch.push(message);
+                if is_open && let Some(message) = self.admit_shard_message(to, message) {
+                    size_bytes += message.estimate_size_bytes();
+                    batch.push(message);
+                }
             }
-            if self.protection.is_link_open(&self.context, to) {
+            if !batch.is_empty() {
                 self.send_frame(to, batch);
+                self.send_markers(to, false);
+            }
+            if is_open {
                 self.send_due_probe(to);
             }
         }
@@ -173,14 +179,24 @@ impl Worker {
         }
     }
 
-    fn send_frame(&mut self, to: NodeId, mut messages: Vec<ShardMessage>) {
-        let sender =
-            Witness { incarnation: self.protection.get_incarnation(), log_sequence: self.log.get_sequence() };
+    pub(super) fn build_frame_header(&self) -> FrameHeader {
+        FrameHeader {
+            cluster_version: self.node.map.get_cluster_version(),
+            fence_digest: self.context.recovery.fences.compute_digest(),
+            sender: Witness {
+                incarnation: self.protection.get_incarnation(),
+                log_sequence: self.log.get_sequence(),
+            },
+        }
+    }
+
+    pub(super) fn send_frame(&mut self, to: NodeId, mut messages: Vec<ShardMessage>) {
+        let header = self.build_frame_header();
         if to == self.context.node_id {
             // A rebuild can put a voter on the node of one of its standbys.
             messages.retain(|message| message.from.is_standby() != message.to.is_standby());
             if !messages.is_empty() {
-                let frame = PeerFrame(FrameBody::Replication { sender, messages });
+                let frame = PeerFrame(FrameBody::Replication { sender: header.sender, messages });
                 for (worker_index, frame) in frame.split_by_worker(&self.node.assignment) {
                     let input = Input::Peer { from: to, frame };
                     self.effect_buffer.effects.push(Effect::Forward { worker_index, input });
@@ -189,9 +205,6 @@ impl Worker {
             return;
         }
         self.frame_sent_at.insert(to, self.context.now.monotonic);
-        let fence_digest = self.context.recovery.fences.compute_digest();
-        let frame =
-            PeerFrame::build_replication(self.node.map.get_cluster_version(), fence_digest, sender, messages);
-        self.effect_buffer.effects.push(Effect::Send { to, frame });
+        self.effect_buffer.effects.push(Effect::Send { to, frame: header.build_frame(messages) });
     }
 }

@@ -15,7 +15,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::codec::encode_message;
 use zonemeta_protocol::{
-    MAX_DELAYED_BYTES, MonotonicTime, NodeId, Rejection, Reply, Request, RequestBody, ShardId, ShardRequest,
+    ControlResponse, Directives, HotPath, MAX_DELAYED_BYTES, MonotonicTime, NodeId, PlacementResponse,
+    Rejection, Reply, Request, RequestBody, ShardId, ShardRequest,
 };
 use zonemeta_replication::LeaderHint;
 use zonemeta_storage::StorageResult;
@@ -23,6 +24,7 @@ use zonemeta_storage::StorageResult;
 use super::Worker;
 use crate::admission::{Arrival, Caller};
 use crate::flow_control::compute_frame_interval;
+use crate::link::StreamKey;
 use crate::peer_frame::FrameBody;
 use crate::{ConnectionId, Effect, PeerFrame};
 
@@ -30,6 +32,8 @@ use crate::{ConnectionId, Effect, PeerFrame};
 const MAX_RELAY_TIME: Duration = Duration::from_secs(3);
 /// Covers a [`RelayId`] and a reply without a record.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
+/// Covers the names and the numbers of a tagged descriptor.
+const TAGGED_ITEM_BYTES: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RelayId {
@@ -76,34 +80,101 @@ struct SentRequest {
     deadline: MonotonicTime,
 }
 
+impl RelayMessage {
+    /// Otherwise its frame is tagged.
+    pub fn is_on_hot_path(&self) -> bool {
+        match self {
+            RelayMessage::Request { request, .. } | RelayMessage::IndirectRequest { request, .. } => {
+                request.is_on_hot_path()
+            }
+            RelayMessage::Response(result) => result.is_on_hot_path(),
+        }
+    }
+
+    fn estimate_size_bytes(&self) -> usize {
+        MESSAGE_OVERHEAD_BYTES
+            + match self {
+                RelayMessage::Request { size_bytes, .. }
+                | RelayMessage::IndirectRequest { size_bytes, .. } => *size_bytes as usize,
+                RelayMessage::Response(Ok(reply @ Reply::Control(response))) => match &**response {
+                    ControlResponse::Placement(PlacementResponse::Directives(directives)) => {
+                        estimate_directive_bytes(directives)
+                    }
+                    ControlResponse::Entries(_) | ControlResponse::Changes(_) => reply.estimate_read_bytes(),
+                    // These are rare, and have no estimate.
+                    _ => encode_message(response).len(),
+                },
+                RelayMessage::Response(result) => result.as_ref().map_or(0, Reply::estimate_read_bytes),
+            }
+    }
+}
+
+/// Every node receives these, and the changes of the map can make each one large.
+fn estimate_directive_bytes(directives: &Directives) -> usize {
+    let delta_bytes = directives.map_delta.as_ref().map_or(0, |delta| {
+        let ranges = delta.descriptors.iter().map(|descriptor| &descriptor.range);
+        let nodes = delta.added_nodes.iter().map(|node| node.address.len() + node.zone.len());
+        let sizes = ranges.map(|range| range.start.0.len() + range.end.0.len()).chain(nodes);
+        sizes.map(|size_bytes| size_bytes + TAGGED_ITEM_BYTES).sum::<usize>() + 3 * delta.removed_nodes.len()
+    });
+    let domain_bytes = directives.failure_domains.as_ref().map_or(0, |domains| encode_message(domains).len());
+    let node_count = directives.drained_nodes.len() + directives.emptied_nodes.len();
+    delta_bytes + domain_bytes + 3 * node_count + TAGGED_ITEM_BYTES * (2 + directives.reconfigurations.len())
+}
+
+/// A message until it leaves.
+#[derive(Clone)]
+pub(crate) struct RelayEnvelope {
+    pub id: RelayId,
+    message: RelayMessage,
+    pub size_bytes: usize,
+    /// The follower has answered its caller by then.
+    pub deadline: MonotonicTime,
+}
+
+impl RelayEnvelope {
+    pub fn get_stream_key(&self) -> StreamKey {
+        match self.message {
+            RelayMessage::Response(_) => StreamKey::RelayResponses(self.id.shard_id),
+            _ => StreamKey::RelayRequests(self.id.shard_id),
+        }
+    }
+
+    /// Each request gets the timeout that remains.
+    pub fn build_frame(now: MonotonicTime, envelopes: Vec<RelayEnvelope>) -> PeerFrame {
+        let open_envelope = |RelayEnvelope { id, mut message, deadline, .. }| {
+            if let RelayMessage::Request { timeout_ms, .. }
+            | RelayMessage::IndirectRequest { timeout_ms, .. } = &mut message
+            {
+                *timeout_ms = (deadline - now).as_millis() as u32;
+            }
+            (id, message)
+        };
+        PeerFrame(FrameBody::Relay(envelopes.into_iter().map(open_envelope).collect()))
+    }
+}
+
 /// The messages that wait for the next frame to one peer.
 #[derive(Default)]
 struct Batch {
-    messages: Vec<(RelayId, RelayMessage)>,
+    messages: Vec<RelayEnvelope>,
     size_bytes: usize,
     sent_at: MonotonicTime,
 }
 
 impl Batch {
-    fn add_message(&mut self, id: RelayId, message: RelayMessage) {
-        self.size_bytes += MESSAGE_OVERHEAD_BYTES
-            + match &message {
-                RelayMessage::Request { size_bytes, .. }
-                | RelayMessage::IndirectRequest { size_bytes, .. } => *size_bytes as usize,
-                // The estimate omits replies that are no reads, such as the map changes in the answer to a load report.
-                RelayMessage::Response(Ok(Reply::Control(response))) => encode_message(response).len(),
-                RelayMessage::Response(result) => result.as_ref().map_or(0, Reply::estimate_read_bytes),
-            };
-        self.messages.push((id, message));
+    fn add_message(&mut self, id: RelayId, message: RelayMessage, deadline: MonotonicTime) {
+        let size_bytes = message.estimate_size_bytes();
+        self.size_bytes += size_bytes;
+        self.messages.push(RelayEnvelope { id, message, size_bytes, deadline });
     }
 
     fn is_full(&self) -> bool {
         self.size_bytes >= MAX_DELAYED_BYTES
     }
 
-    fn take_frame(&mut self, now: MonotonicTime, to: NodeId) -> Effect {
-        let Batch { messages, .. } = std::mem::replace(self, Batch { sent_at: now, ..Batch::default() });
-        Effect::Send { to, frame: PeerFrame(FrameBody::Relay(messages)) }
+    fn take_messages(&mut self, now: MonotonicTime) -> Vec<RelayEnvelope> {
+        std::mem::replace(self, Batch { sent_at: now, ..Batch::default() }).messages
     }
 }
 
@@ -113,8 +184,8 @@ pub(super) struct Relay {
     last_sequence: u64,
     /// By `RelayId::sequence`.
     sent: BTreeMap<u64, SentRequest>,
-    /// By the request's ID on [`ConnectionId::RELAY`].
-    received: BTreeMap<u64, (NodeId, RelayId)>,
+    /// By the request's ID on [`ConnectionId::RELAY`], each with its deadline.
+    received: BTreeMap<u64, (NodeId, RelayId, MonotonicTime)>,
     /// The highest sequence received for each follower, its nonce and a shard.
     received_sequences: BTreeMap<(NodeId, u64, ShardId), u64>,
     batches: BTreeMap<NodeId, Batch>,
@@ -179,7 +250,7 @@ impl Worker {
         let map = &self.context.map;
         if arrival.connection == ConnectionId::RELAY {
             // The sender reaches only standbys. The next node does not relay the request again.
-            let &(sender, _) = self.relay.received.get(&arrival.request_id)?;
+            let &(sender, ..) = self.relay.received.get(&arrival.request_id)?;
             let descriptor = match arrival.request.get_position() {
                 Some(position) if shard_id != ShardId::CONTROLLER => {
                     &map.shards[map.find_shard_index(position)]
@@ -231,14 +302,21 @@ impl Worker {
             true => RelayMessage::Request { request, size_bytes, timeout_ms },
             false => RelayMessage::IndirectRequest { request, size_bytes, timeout_ms },
         };
-        self.queue_relay_message(target.node_id, id, message);
+        self.queue_relay_message(target.node_id, id, message, deadline);
     }
 
-    fn queue_relay_message(&mut self, to: NodeId, id: RelayId, message: RelayMessage) {
+    fn queue_relay_message(
+        &mut self,
+        to: NodeId,
+        id: RelayId,
+        message: RelayMessage,
+        deadline: MonotonicTime,
+    ) {
         let batch = self.relay.batches.entry(to).or_default();
-        batch.add_message(id, message);
+        batch.add_message(id, message, deadline);
         if batch.is_full() {
-            self.effect_buffer.effects.push(batch.take_frame(self.context.now.monotonic, to));
+            let messages = batch.take_messages(self.context.now.monotonic);
+            self.send_relay_messages(to, messages);
         }
     }
 
@@ -255,7 +333,8 @@ impl Worker {
                 if self.accept_relay_id(from, id) =>
             {
                 self.relay.last_sequence += 1;
-                self.relay.received.insert(self.relay.last_sequence, (from, id));
+                let deadline = self.context.now.monotonic + Duration::from_millis(timeout_ms.into());
+                self.relay.received.insert(self.relay.last_sequence, (from, id, deadline));
                 let body = match is_indirect {
                     true => RequestBody::Relay(id.shard_id, request.into()),
                     false => RequestBody::Shard(id.shard_id, request),
@@ -308,6 +387,7 @@ impl Worker {
             self.queue_relayed_responses();
         }
         let (view, now) = (&self.context.view, self.context.now.monotonic);
+        let mut due_batches = Vec::new();
         self.relay.batches.retain(|&to, batch| {
             let interval =
                 view.find_peer(to).map_or(Duration::ZERO, |peer| compute_frame_interval(view, peer));
@@ -318,12 +398,13 @@ impl Worker {
             let frame_sent_at = self.frame_sent_at.get(&to).copied().unwrap_or_default();
             let release_at = batch.sent_at.max(frame_sent_at) + interval;
             if frame_sent_at == now || release_at <= now {
-                self.effect_buffer.effects.push(batch.take_frame(now, to));
+                due_batches.push((to, batch.take_messages(now)));
             } else {
                 self.pacing.schedule_release(release_at);
             }
             true
         });
+        due_batches.into_iter().for_each(|(to, messages)| self.send_relay_messages(to, messages));
     }
 
     fn queue_relayed_responses(&mut self) {
@@ -331,9 +412,11 @@ impl Worker {
             |effect: &mut Effect| matches!(effect, Effect::Respond { connection: ConnectionId::RELAY, .. });
         for effect in Vec::from_iter(self.effect_buffer.effects.extract_if(.., is_relayed)) {
             if let Effect::Respond { response, .. } = effect {
-                let (follower, id) =
+                let (follower, id, deadline) =
                     self.relay.received.remove(&response.id).expect("a request has one response");
-                self.queue_relay_message(follower, id, RelayMessage::Response(response.result));
+                if self.context.now.monotonic <= deadline {
+                    self.queue_relay_message(follower, id, RelayMessage::Response(response.result), deadline);
+                }
             }
         }
     }
@@ -361,7 +444,7 @@ impl Worker {
 
 #[cfg(test)]
 mod tests {
-    use zonemeta_protocol::{ControlResponse, Directives, MapDelta, PlacementResponse};
+    use zonemeta_protocol::MapDelta;
 
     use super::*;
     use crate::MAX_PEER_FRAME_BYTES;
@@ -375,9 +458,11 @@ mod tests {
         let id = RelayId { shard_id: ShardId::CONTROLLER, follower_nonce: 1, leader_nonce: 2, sequence: 3 };
         let mut batch = Batch::default();
         while !batch.is_full() {
-            batch.add_message(id, RelayMessage::Response(Ok(reply.clone())));
+            batch.add_message(id, RelayMessage::Response(Ok(reply.clone())), MonotonicTime(0));
         }
-        let size_bytes = encode_message(&batch.messages).len();
+        let frame = RelayEnvelope::build_frame(MonotonicTime(0), batch.messages);
+        assert_eq!(encode_message(&frame.prepare_encoding()), encode_message(&frame));
+        let size_bytes = encode_message(&frame).len();
         assert!(size_bytes < MAX_PEER_FRAME_BYTES.min(4 * MAX_DELAYED_BYTES), "size_bytes={size_bytes}");
     }
 }

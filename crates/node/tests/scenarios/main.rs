@@ -29,6 +29,7 @@ mod lifecycle;
 mod load;
 mod migrations;
 mod moves;
+mod peer_links;
 mod preference;
 mod quorum_recovery;
 mod readiness;

@@ -153,7 +153,7 @@ thread_local! {
 }
 
 #[inline]
-pub(crate) fn has_names(is_human_readable: bool) -> bool {
+pub fn has_names(is_human_readable: bool) -> bool {
     is_human_readable || IS_FORMAT_TAGGED.get()
 }
 

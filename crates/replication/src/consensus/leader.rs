@@ -98,6 +98,28 @@ impl RaftNode {
         self.node.raft.adjust_max_inflight_msgs(id.0, max_count);
     }
 
+    /// Whether the follower gets no further append until it answers.
+    pub fn is_paused(&self, id: ReplicaId) -> bool {
+        self.node.raft.prs().get(id.0).is_some_and(Progress::is_paused)
+    }
+
+    pub fn record_follower_commit(&mut self, id: ReplicaId, commit_index: u64) {
+        self.get_progress_mut(id).update_committed(commit_index);
+    }
+
+    /// Call after raising the limit of appends in flight. raft-rs would wait for a proposal or an acknowledgement.
+    pub fn send_pending_entries(&mut self, id: ReplicaId) {
+        let mut previous_index = 0;
+        loop {
+            let next_index = self.get_progress(id).next_index;
+            if next_index == previous_index || next_index > self.get_last_index() {
+                return;
+            }
+            self.node.raft.send_append(id.0);
+            previous_index = next_index;
+        }
+    }
+
     /// Sends one append at a time until the follower acknowledges one.
     pub fn stop_pipelining(&mut self, id: ReplicaId) {
         self.node.report_unreachable(id.0);

@@ -1,4 +1,4 @@
-//! The leader's state, its lease, and retransmission to its followers.
+//! The leader's state and its lease.
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use zonemeta_protocol::MonotonicTime;
 use super::Replica;
 use super::confirmation::Rounds;
 use super::progress::{FollowerProgress, RowEvidence};
+use super::retransmission::Retransmission;
 use super::standby_placement::StandbySearch;
 use super::standby_replication::StandbyProgress;
 use super::standby_timers::StandbyTimers;
@@ -15,17 +16,13 @@ use crate::membership::Member;
 use crate::message::RaftMessage;
 use crate::{ReplicaContext, ReplicaId};
 
-/// A follower that is behind and has acknowledged nothing for this long, beyond the round trip, gets a Raft heartbeat.
-const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(100);
-
 pub(super) struct Follower {
     pub member: Member,
     /// The support epoch to which the follower has bound this term.
     bound_epoch: Option<u64>,
     /// The latest confirmation round that the follower has answered.
     pub confirmed_round: u64,
-    /// The follower's matched index when the retransmission timer started, and that time.
-    waiting_since: Option<(u64, MonotonicTime)>,
+    pub retransmission: Retransmission,
     pub progress: FollowerProgress,
 }
 
@@ -134,8 +131,8 @@ impl Replica {
         self.iter_live_quorum_members(context).map(|peer| peer.round_trip).max().unwrap_or_default()
     }
 
-    pub(super) fn compute_retransmission_timeout(&self, context: &ReplicaContext) -> Duration {
-        RETRANSMISSION_TIMEOUT + self.estimate_round_trip(context)
+    pub(crate) fn is_leading_term(&self, term: u64) -> bool {
+        self.leadership.is_some() && self.raft.get_term() == term
     }
 
     pub(super) fn get_matched_index(&self, id: ReplicaId) -> u64 {
@@ -170,7 +167,7 @@ impl Replica {
                     member,
                     bound_epoch: None,
                     confirmed_round: 0,
-                    waiting_since: None,
+                    retransmission: Retransmission::default(),
                     progress: FollowerProgress::default(),
                 }),
             }
@@ -218,41 +215,5 @@ impl Replica {
         if has_unbound_follower {
             self.raft.send_heartbeats();
         }
-    }
-
-    /// Returns whether a live follower lacks an entry, the commit index or a binding.
-    pub(super) fn retransmit_entries(&mut self, context: &ReplicaContext) -> bool {
-        let timeout = self.compute_retransmission_timeout(context);
-        let Some(leadership) = &mut self.leadership else { return false };
-        let (raft, now) = (&self.raft, context.now.monotonic);
-        let mut has_timed_out = false;
-        for follower in &mut leadership.followers {
-            let progress = raft.get_progress(follower.member.id);
-            let peer = Self::find_live_member(context, &follower.member);
-            follower.progress.update_latency(now, peer, progress.matched_index, raft.get_last_index());
-            let is_behind = progress.matched_index < raft.get_last_index()
-                || progress.commit_index < raft.get_commit_index()
-                || follower.progress.has_tail_grant()
-                || !follower.is_bound(context);
-            if !is_behind || peer.is_none() {
-                follower.waiting_since = None;
-                continue;
-            }
-            match follower.waiting_since {
-                Some((matched, since)) if matched == progress.matched_index => {
-                    if now - since < timeout {
-                        continue;
-                    }
-                    has_timed_out = true;
-                }
-                _ => {}
-            }
-            follower.waiting_since = Some((progress.matched_index, now));
-        }
-        let is_waiting = leadership.followers.iter().any(|follower| follower.waiting_since.is_some());
-        if has_timed_out {
-            self.raft.send_heartbeats();
-        }
-        is_waiting
     }
 }

@@ -23,6 +23,7 @@ mod reconfiguration;
 mod recovery_damage;
 mod removal;
 mod replacement;
+mod retransmission;
 mod rollback;
 mod row_repair;
 mod skipped_splits;
@@ -45,6 +46,7 @@ mod verification;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use zonemeta_protocol::limits::validate_range;
 use zonemeta_protocol::{MonotonicTime, ReplicaDigest, ShardDescriptor, ShardId};
 use zonemeta_storage::{RowStaging, StorageResult};
 
@@ -216,11 +218,19 @@ impl Replica {
     }
 
     /// Requires [`Replica::get_serving_term`] to be the term in which `proposal` was evaluated.
-    pub fn propose_changes(&mut self, proposal: &Proposal) {
+    /// Appends nothing if no follower could receive the entry.
+    pub fn propose_changes(
+        &mut self,
+        context: &ReplicaContext,
+        proposal: &Proposal,
+    ) -> Result<(), zonemeta_protocol::Error> {
+        let size_bytes = proposal.machine_state.len() + proposal.batch.0.len();
+        validate_range("entry size in bytes", size_bytes, 0, context.settings.max_entry_bytes)?;
         self.propose_command(&Command::ChangeRows {
             machine_state: &proposal.machine_state,
             batch: &proposal.batch.0,
         });
+        Ok(())
     }
 
     /// Returns the entry's index.
@@ -305,7 +315,10 @@ impl Replica {
                     if message.is_incomplete { RowEvidence::Missing } else { RowEvidence::Present };
                 self.record_row_evidence(from, evidence);
                 self.raft.learn_commit_index(&message);
-                self.step_raft(context, from, message);
+                match self.admit_response(context, from, &message) {
+                    true => self.step_raft(context, from, message),
+                    false => self.raft.record_follower_commit(from, message.commit_index),
+                }
             }
             Kind::PreVoteResponse => self.handle_pre_vote_response(context, from, message),
             Kind::VoteResponse => self.handle_vote_response(context, from, message),

@@ -69,8 +69,14 @@ impl Replica {
         ids.find(|id| Some(id.get_node_id()) != failed_node) == Some(self.header.replica_id)
     }
 
+    /// Loss does not count between the only two live voters. It may be that of their own link, which each notices at a
+    /// different time, so that each would yield to the other.
     pub(super) fn is_outranked_by(&self, context: &ReplicaContext, other: ReplicaId) -> bool {
-        let ids = self.rank_voters(context).into_iter().map(|(_, voter)| voter.id);
+        let mut ranked = self.rank_voters(context);
+        if ranked.len() == 2 {
+            ranked.sort_by_key(|&(rank, _)| Rank { is_lossy: false, ..rank });
+        }
+        let ids = ranked.into_iter().map(|(_, voter)| voter.id);
         ids.take_while(|&id| id != self.header.replica_id).any(|id| id == other)
     }
 

@@ -14,6 +14,7 @@ use crate::log_record::EntryId;
 use crate::message::Body;
 use crate::repair::RepairMessage;
 use crate::snapshot::{RangeBase, SnapshotAcceptance, SnapshotChunk, SnapshotOffer, WINDOW_CHUNK_COUNT};
+use crate::stream::StreamKind;
 use crate::{ReplicaContext, ReplicaId, ReplicaJob, ShardMessage, row_keys};
 
 /// Per worker. Each snapshot pins engine files and log entries until it ends, and repeats its latest chunks after an
@@ -21,6 +22,8 @@ use crate::{ReplicaContext, ReplicaId, ReplicaJob, ShardMessage, row_keys};
 const MAX_CONCURRENT_SNAPSHOT_COUNT: usize = 2;
 /// Per job.
 const READ_CHUNK_COUNT: usize = 4;
+/// However slow the link is.
+const MIN_CHUNK_BYTES: usize = 16 << 10;
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(500);
 /// Apart from round trips. A snapshot whose offers go unanswered for this long releases its permit.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -77,13 +80,13 @@ impl SnapshotSender {
     }
 
     fn send_offer_if_due(&mut self, context: &mut ReplicaContext) {
-        let now = context.now.monotonic;
-        if self.session_id.is_some() && self.permit.is_some() && self.unacknowledged_chunks.is_empty() {
-            // A job is reading, so no message can be lost.
+        let (now, shard_id) = (context.now.monotonic, self.offer.header.descriptor.id);
+        let is_reading =
+            self.session_id.is_some() && self.permit.is_some() && self.unacknowledged_chunks.is_empty();
+        // No message can be lost while a job reads, and none is missed while later ones wait for the link.
+        if is_reading || context.is_stream_blocked(shard_id, self.to, StreamKind::Snapshot) {
             self.offer_at = now + RETRANSMISSION_TIMEOUT;
-        } else if self.offer_at <= now
-            && !context.repair.data.has_message(self.offer.header.descriptor.id, self.to)
-        {
+        } else if self.offer_at <= now && !context.repair.data.has_message(shard_id, self.to) {
             self.offer_at = now + RETRANSMISSION_TIMEOUT;
             self.unanswered_offer_count += 1;
             self.queue_message(context, Body::SnapshotOffer(Box::new(self.offer.clone())));
@@ -94,7 +97,11 @@ impl SnapshotSender {
     fn fill_window(&mut self, context: &mut ReplicaContext, spans: Option<Vec<ExportSpan>>) {
         let has_room = self.unacknowledged_chunks.len() + READ_CHUNK_COUNT <= WINDOW_CHUNK_COUNT;
         let Some(mut export) = self.export.take_if(|_| has_room) else { return };
-        let (snapshot_id, chunk_bytes) = (self.offer.snapshot_id, context.settings.snapshot_chunk_bytes);
+        // A control message can wait for a whole chunk.
+        let window_bytes = context.send_windows.get(&self.to.get_node_id());
+        let max_bytes = window_bytes.map_or(usize::MAX, |window_bytes| MIN_CHUNK_BYTES.max(window_bytes / 2));
+        let (snapshot_id, chunk_bytes) =
+            (self.offer.snapshot_id, context.settings.snapshot_chunk_bytes.min(max_bytes));
         let started_at = Arc::new(context.now.monotonic);
         context.snapshot_read_times.push(started_at.clone());
         let job: ReplicaJob = Box::new(move |_| {
@@ -111,6 +118,10 @@ impl SnapshotSender {
 impl Replica {
     fn iter_snapshot_senders(&self) -> impl Iterator<Item = &SnapshotSender> {
         self.iter_followers().filter_map(|follower| follower.progress.find_sender())
+    }
+
+    pub(crate) fn is_sending_snapshot(&self, snapshot_id: u64) -> bool {
+        self.iter_snapshot_senders().any(|sender| sender.offer.snapshot_id == snapshot_id)
     }
 
     fn find_snapshot_follower(&mut self, snapshot_id: u64) -> Option<&mut Follower> {

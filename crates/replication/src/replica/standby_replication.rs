@@ -129,7 +129,8 @@ impl Replica {
         let (commit_index, last_index) =
             (self.raft.get_commit_index(), self.raft.compute_standby_send_limit());
         for index in 0..self.get_standby_progress().len() {
-            if Self::is_member_reachable(context, &self.get_standby_progress()[index].member) {
+            let member = &self.get_standby_progress()[index].member;
+            if Self::is_member_reachable(context, member) && !self.is_log_blocked(context, member.id) {
                 while self.get_standby_progress()[index].sent_index.max(commit_index) < last_index {
                     self.send_standby_append(context, index, last_index);
                 }
@@ -149,8 +150,9 @@ impl Replica {
             }
             has_timer = true;
             let timeout = self.compute_retransmission_timeout(context);
+            let is_blocked = self.is_log_blocked(context, standby.member.id);
             let standby = self.get_standby_mut(index);
-            if standby.retry_timer.start_due_attempt(context.now.monotonic, timeout) {
+            if !is_blocked && standby.retry_timer.start_due_attempt(context.now.monotonic, timeout) {
                 // Every append after a lost one is rejected, so only the timer starts over.
                 if standby.response.matched_index.is_none() {
                     (standby.sent_index, standby.response.matched_index) = (0, Some(0));

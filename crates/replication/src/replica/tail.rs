@@ -198,6 +198,7 @@ impl Replica {
             let is_repair_blocked = Self::find_live_member(context, &follower.member)
                 .is_some_and(|peer| peer.disk.fullness.is_repair_blocked());
             follower.progress.needs_snapshot()
+                || follower.progress.is_behind_slow_link
                 || matches!(state, FollowerState::Interrupted | FollowerState::Lagging)
                     && log.exceeds_size(next_index..raft.get_commit_index() + 1, MIN_SKIPPED_LOG_BYTES)
                 || is_repair_blocked

@@ -3,6 +3,7 @@
 pub(crate) mod client_connections;
 mod connection_audit;
 pub(crate) mod connection_limit;
+mod dial_policy;
 pub(crate) mod event_loop;
 pub(crate) mod frame_batch;
 pub(crate) mod handshakes;

@@ -9,31 +9,30 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
-use zonemeta_liveness::{FirstContacts, Incarnation, LivenessView};
-use zonemeta_node::{Input, MAX_PEER_FRAME_BYTES, PeerFrame};
+use zonemeta_liveness::{FirstContacts, Incarnation, LivenessView, SUPPORT_DURATION};
+use zonemeta_node::{Input, MAX_PEER_FRAME_BYTES, MAX_SEND_WINDOW_BYTES, PeerFrame};
 use zonemeta_protocol::{MonotonicTime, NodeId, codec};
 use zonemeta_transport::{
-    DialOptions, FrameSocket, Poller, SocketEvent, TransportError, encode_frame, read_monotonic_clock,
+    DialOptions, FRAME_HEADER_BYTES, FrameSocket, Poller, SocketEvent, TransportError, encode_frame,
+    read_monotonic_clock,
 };
 
 use crate::host::Host;
+use crate::network::dial_policy::{DialBackoff, estimate_round_trip, extend_timeout};
 use crate::network::handshakes::dial_peer;
 use crate::network::socket_set::SocketSet;
 
 /// Lower tokens belong to clients.
 pub(crate) const FIRST_PEER_TOKEN: u64 = 1 << 63;
-const SEND_QUEUE_BYTES: usize = 16 << 20;
+/// The worker bounds its data, so only a connection that has stalled reaches this.
+const SEND_QUEUE_BYTES: usize = MAX_SEND_WINDOW_BYTES + 2 * MAX_PEER_FRAME_BYTES;
 /// Up to 4 MiB, so that a peer cannot keep the worker from its requests.
 const MAX_READS_PER_ROUND: usize = 64;
-/// There is no backoff: a node has few peers, and a returning one must hear from them at once.
-const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(40);
 /// Shorter than the kernel's first retransmission of a SYN, at one second.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A new connection replaces one whose retransmission timer has backed off during a partition.
 const USER_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The three timeouts above grow by this many round trips to the peer.
-const TIMEOUT_ROUND_TRIP_COUNT: u32 = 3;
 /// Closes the second connection of a pair, and those to former peers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -54,7 +53,9 @@ struct Route {
     joining_token: Option<u64>,
     /// The frames that wait for the dial in progress, if there is one.
     pending_frames: Option<Vec<u8>>,
-    next_dial_at: MonotonicTime,
+    backoff: DialBackoff,
+    /// [`zonemeta_liveness::PeerView::echoed_at`] in the previous view.
+    echoed_at: MonotonicTime,
     /// From `testing.zone_rtt_ms`.
     injected_delay: Duration,
 }
@@ -106,6 +107,7 @@ impl PeerConnections {
         let is_joining = socket.remote_hello.cluster_id.is_none() && self.host.process.map.get().is_some();
         socket.set_max_frame_bytes(MAX_PEER_FRAME_BYTES);
         self.sockets.add_socket(poller, token, socket, PeerState { peer_id, is_dialed, used_at: now });
+        self.routes.entry(peer_id).and_modify(|route| route.backoff.reset_interval());
         if is_dialed {
             self.offer_route(now, peer_id, token);
             self.finish_dial(peer_id);
@@ -117,11 +119,16 @@ impl PeerConnections {
     /// A peer's new process gets a new route. The previous process may be at another address, with its sockets open.
     pub fn set_view(&mut self, view: Arc<LivenessView>) {
         for peer in &view.peers {
-            if let Some(incarnation) = peer.incarnation
-                && let Some(route) = self.find_route(peer.node_id)
-                && route.incarnation.replace(incarnation).is_some_and(|previous| previous != incarnation)
-            {
+            let Some((incarnation, route)) = peer.incarnation.zip(self.find_route(peer.node_id)) else {
+                continue;
+            };
+            let previous = route.incarnation.replace(incarnation);
+            if previous.is_some_and(|previous| previous != incarnation) {
                 route.token = None;
+            }
+            let silence = peer.echoed_at - std::mem::replace(&mut route.echoed_at, peer.echoed_at);
+            if previous != Some(incarnation) || silence >= SUPPORT_DURATION {
+                route.backoff.reset_interval();
             }
         }
         self.view = view;
@@ -194,8 +201,16 @@ impl PeerConnections {
 
     pub fn send_frame(&mut self, to: NodeId, frame: &PeerFrame) {
         let (now, mut bytes) = (read_monotonic_clock(), std::mem::take(&mut self.encoded_frame));
-        encode_frame(frame, &mut bytes);
+        encode_frame(&frame.prepare_encoding(), &mut bytes);
         match self.find_route(to).map_or(Duration::ZERO, |route| route.injected_delay) {
+            // The peer would close the connection, with the frames of all other shards.
+            _ if bytes.len() > FRAME_HEADER_BYTES + MAX_PEER_FRAME_BYTES => {
+                let error =
+                    format!("frame size is {} bytes; expected at most {MAX_PEER_FRAME_BYTES}", bytes.len());
+                let error = std::io::Error::other(error).into();
+                self.host.process.log_limiter.log_connection_error(format_args!("node {to}"), &error);
+                self.host.get_metrics().dropped_peer_frames.inc();
+            }
             _ if frame.is_join_message() && self.queue_join_frame(to, &bytes) => {}
             Duration::ZERO => self.queue_frames(now, to, &bytes),
             delay => self.delayed_frames.push_back((now + delay, to, bytes.clone())),
@@ -280,7 +295,9 @@ impl PeerConnections {
     /// Returns the frames that wait for the dial, or `None` if none is in progress or due.
     fn start_dial(&mut self, now: MonotonicTime, peer_id: NodeId) -> Option<&mut Vec<u8>> {
         let route = self.routes.get_mut(&peer_id)?;
-        if route.pending_frames.is_none() && now >= route.next_dial_at {
+        if route.pending_frames.is_none()
+            && route.backoff.start_dial(now, estimate_round_trip(&self.view, peer_id))
+        {
             let peer = self.host.process.find_node(peer_id)?;
             let options = DialOptions {
                 tls: self.host.process.tls.clone(),
@@ -289,15 +306,10 @@ impl PeerConnections {
                 user_timeout: extend_timeout(USER_TIMEOUT, &self.view, peer_id),
             };
             self.handshakes.spawn(dial_peer(self.host.clone(), self.worker_index, peer, options));
-            (route.pending_frames, route.next_dial_at) = (Some(Vec::new()), now + MIN_DIAL_INTERVAL);
+            route.pending_frames = Some(Vec::new());
         }
         route.pending_frames.as_mut()
     }
-}
-
-fn extend_timeout(timeout: Duration, view: &LivenessView, peer_id: NodeId) -> Duration {
-    timeout
-        + view.find_peer(peer_id).map_or(Duration::ZERO, |peer| TIMEOUT_ROUND_TRIP_COUNT * peer.round_trip)
 }
 
 fn deliver_frame(host: &Host, from: NodeId, frame: PeerFrame, size_bytes: usize) {

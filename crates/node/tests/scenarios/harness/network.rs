@@ -28,7 +28,7 @@ define_kinds! {
     ConfirmLeader, LeaderConfirmed, Relay,
     TimeoutNow, CheckLeader, Release, RequestSnapshot, SnapshotOffer, SnapshotChunk, SnapshotAcknowledgement,
     SnapshotAcceptance, SnapshotEnd, SnapshotRefusal, MissingVoter, CreateVoter, CheckMembership, Removed, Rollback, Tail, StandbyAppend, StandbyResponse,
-    RowRequest, RowResponse, ScrubRequest, ScrubResponse, Arbitration, Probe, SpaceGrant, Proposal, Request,
+    RowRequest, RowResponse, ScrubRequest, ScrubResponse, Arbitration, Probe, Fragment, SpaceGrant, Proposal, Request,
     Response
 }
 
@@ -81,6 +81,8 @@ pub struct Network {
     pub delayed_node: Option<NodeId>,
     /// Added to the latency of every packet but heartbeats, for each sender and receiver.
     pub frame_delays: BTreeMap<(NodeId, NodeId), Duration>,
+    /// By sender and receiver, the bytes of frames per step, and the unused rest.
+    byte_rates: BTreeMap<(NodeId, NodeId), (usize, usize)>,
     pub(super) in_flight: Vec<Packet>,
     rules: BTreeMap<RuleId, Rule>,
     rule_count: usize,
@@ -119,7 +121,31 @@ impl Network {
         self.hold_packets(move |header| header.shard_id == Some(shard_id) && header.has_endpoint(node_id))
     }
 
+    /// Passes the frames of one direction through a queue without a bound. Heartbeats bypass it.
+    pub fn limit_byte_rate(&mut self, from: NodeId, to: NodeId, bytes_per_second: usize) {
+        self.byte_rates.insert((from, to), (bytes_per_second / 1000, 0));
+    }
+
     pub(super) fn take_due_packets(&mut self, time: Duration) -> Vec<Packet> {
+        let mut packets = self.take_undelayed_packets(time);
+        for (&link, (step_bytes, credit_bytes)) in &mut self.byte_rates {
+            *credit_bytes += *step_bytes;
+            let mut is_blocked = false;
+            let queued = Vec::from_iter(packets.extract_if(.., |Packet { header, bytes }| {
+                if (header.from, header.to) != link || header.kind == Kind::NodeHeartbeat {
+                    return false;
+                }
+                is_blocked |= bytes.len() > *credit_bytes;
+                *credit_bytes -= if is_blocked { 0 } else { bytes.len() };
+                is_blocked
+            }));
+            *credit_bytes *= usize::from(is_blocked);
+            self.in_flight.splice(..0, queued);
+        }
+        packets
+    }
+
+    fn take_undelayed_packets(&mut self, time: Duration) -> Vec<Packet> {
         let is_due = |Packet { header, .. }: &mut Packet| {
             let is_delayed = self.delayed_node.is_none_or(|id| header.has_endpoint(id));
             let frame_delay = self

@@ -25,17 +25,24 @@ pub(super) enum Lag {
 
 impl FollowerProgress {
     /// A follower that has the entries that it missed is not paced: it could never catch up if the later ones were
-    /// written faster than its pace.
+    /// written faster than its pace. `is_blocked` says that its appends wait for the link.
     pub(super) fn update_lag(
         &mut self,
         is_live: bool,
+        is_blocked: bool,
         progress: LogProgress,
         log: &LogStore,
         commit_index: u64,
     ) {
         let is_streaming = self.lag == Lag::None && progress.is_pipelined;
         let max_lag_bytes = if is_streaming { MAX_LIVE_LAG_BYTES } else { CAUGHT_UP_LAG_BYTES };
-        let is_lagging = !is_live || log.exceeds_size(progress.next_index..commit_index + 1, max_lag_bytes);
+        // Every shard on a slow link could otherwise have the live lag, and all their commits would wait for the sum.
+        self.is_behind_slow_link = is_blocked
+            && self.is_stalled()
+            && log.exceeds_size(progress.matched_index + 1..commit_index + 1, CAUGHT_UP_LAG_BYTES);
+        let is_lagging = !is_live
+            || self.is_behind_slow_link
+            || log.exceeds_size(progress.next_index..commit_index + 1, max_lag_bytes);
         if is_live && (is_lagging || !progress.is_pipelined) {
             self.resume_index = self.resume_index.map(|index| index.max(progress.matched_index));
             self.last_missed_index.get_or_insert(commit_index);

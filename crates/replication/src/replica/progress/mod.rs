@@ -35,6 +35,8 @@ pub(super) enum RowEvidence {
 #[derive(Default)]
 pub(super) struct FollowerProgress {
     lag: Lag,
+    /// Whether the follower lacks committed entries that its link takes over a second to deliver.
+    pub is_behind_slow_link: bool,
     latency: AcknowledgementLatency,
     tail_grant: Option<TailGrant>,
     row_evidence: RowEvidence,

@@ -3,6 +3,7 @@
 use super::Lag;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::repair::RepairMessage;
+use crate::stream::StreamKind;
 use crate::{Replica, ReplicaContext, ReplicaId, ShardMessage};
 
 impl Replica {
@@ -13,7 +14,9 @@ impl Replica {
         for follower in &mut leadership.followers {
             let is_live = Self::find_live_member(context, &follower.member).is_some();
             let progress = self.raft.get_progress(follower.member.id);
-            follower.progress.update_lag(is_live, progress, log, commit_index);
+            let is_blocked = follower.retransmission.is_blocked()
+                || context.is_stream_blocked(self.header.descriptor.id, follower.member.id, StreamKind::Log);
+            follower.progress.update_lag(is_live, is_blocked, progress, log, commit_index);
         }
         let has_caught_up_quorum =
             leadership.followers.iter().all(|follower| follower.progress.lag == Lag::None)
@@ -26,8 +29,14 @@ impl Replica {
             if !has_caught_up_quorum {
                 follower.progress.suspend_pacing();
             }
-            let max_count = follower.progress.get_max_inflight_append_count();
-            self.raft.limit_inflight_appends(follower.member.id, max_count);
+            // Entries stay in the log while earlier ones wait for the link, so the follower's lag includes them.
+            let id = follower.member.id;
+            let is_blocked = context.is_stream_blocked(self.header.descriptor.id, id, StreamKind::Log);
+            let max_count = if is_blocked { 0 } else { follower.progress.get_max_inflight_append_count() };
+            self.raft.limit_inflight_appends(id, max_count);
+            if follower.retransmission.update_blocking(is_blocked) {
+                self.raft.send_pending_entries(id);
+            }
         }
     }
 
@@ -53,14 +62,19 @@ impl Replica {
                     .is_some_and(|peer| self.is_disk_ignored(context, peer))
         });
         let (shard_id, from, repair) = (self.get_shard_id(), self.header.replica_id, &mut context.repair);
+        // A heartbeat response makes the leader send beyond its window, as if a queued message were lost.
+        if message.kind == Kind::Heartbeat && message.is_paced && repair.data.has_message(shard_id, to) {
+            return;
+        }
+        if let Some(follower) = self.find_follower_mut(to) {
+            follower.retransmission.record_message(&message);
+        }
         let (queue, size_bytes) = match (message.kind, &mut self.catch_up_bytes) {
             (Kind::Append, _) if message.is_paced => (&mut repair.data, message.estimate_entry_bytes()),
             (Kind::AppendResponse, Some(size_bytes)) => {
                 repair.received_bytes += *size_bytes as u64;
                 (&mut repair.acknowledgements, std::mem::take(size_bytes))
             }
-            // A heartbeat response makes the leader send beyond its window, as if a queued message were lost.
-            (Kind::Heartbeat, _) if message.is_paced && repair.data.has_message(shard_id, to) => return,
             (Kind::HeartbeatResponse, Some(_)) if repair.acknowledgements.has_message(shard_id, to) => return,
             _ => return self.send_body(context, to, Body::Raft(message)),
         };
