@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
+use zonemeta_protocol::paging::is_page_full;
 use zonemeta_protocol::{CatalogEntry, CatalogQuery, Reply, RequestBody};
 
 use crate::bucket_cache::BucketCache;
-use crate::keys::{LookupKey, OperationKey, Source};
+use crate::keys::{CallKey, LookupKey, OperationKey, Source};
 use crate::listing::repetition::RepetitionCounts;
 use crate::routing::call::{CallRequest, Owner};
 use crate::routing::router::Router;
@@ -17,8 +18,8 @@ const MAX_PREFETCHED_BUCKET_COUNT: usize = 25_000;
 /// A pass over the catalog starts after one miss for every this many cached buckets, and after at least two.
 const CACHED_BUCKETS_PER_MISS: usize = 16;
 
-#[derive(Default)]
 pub(crate) struct Lookup {
+    call: CallKey,
     /// The operations that the outstanding request serves.
     pub waiters: Vec<OperationKey>,
     /// The operations that arrived after the outstanding controller read was sent, and need the next one.
@@ -67,8 +68,24 @@ impl Buckets {
             Source::Node => CallRequest::AnyNode(RequestBody::GetCachedBucket { name }),
             Source::Controller => CatalogQuery::GetBucket { name }.into(),
         };
-        router.start_shared_call(request, Owner::BucketLookup(key.clone()));
-        self.lookups.insert(key, Lookup { waiters, later_waiters: Vec::new() });
+        let call = router.start_shared_call(request, Owner::BucketLookup(key.clone()));
+        self.lookups.insert(key, Lookup { call, waiters, later_waiters: Vec::new() });
+    }
+
+    /// Call when an operation that has joined the lookup of `key` ends. A lookup without operations gives up its turn at the
+    /// window.
+    pub fn leave_lookup(
+        &mut self,
+        router: &mut Router,
+        key: &LookupKey,
+        is_running: impl Fn(OperationKey) -> bool,
+    ) {
+        let Some(lookup) = self.lookups.get(key).filter(|lookup| router.is_call_queued(lookup.call)) else {
+            return;
+        };
+        if !lookup.waiters.iter().chain(&lookup.later_waiters).rev().any(|&waiter| is_running(waiter)) {
+            router.cancel_call(self.remove_lookup(key).call);
+        }
     }
 
     /// Call when a lookup has found a bucket. A client that uses several buckets fetches a page of the catalog with
@@ -77,7 +94,14 @@ impl Buckets {
         self.miss_count += 1;
         let is_due = !self.prefetch_cursor.is_empty()
             || self.miss_count >= 2 + self.cache.get_entry_count() / CACHED_BUCKETS_PER_MISS;
-        if is_due && !self.is_prefetching && self.cache.get_entry_count() < MAX_PREFETCHED_BUCKET_COUNT {
+        if is_due {
+            self.start_prefetch(router);
+        }
+    }
+
+    /// The call bypasses the window: there is only one, and it replaces up to a page of lookups.
+    fn start_prefetch(&mut self, router: &mut Router) {
+        if !self.is_prefetching && self.cache.get_entry_count() < MAX_PREFETCHED_BUCKET_COUNT {
             self.is_prefetching = true;
             let body = RequestBody::ListCachedBuckets {
                 start_after: self.prefetch_cursor.clone(),
@@ -87,15 +111,18 @@ impl Buckets {
         }
     }
 
-    /// Takes the reply, if any, to the call of [`Owner::CatalogPrefetch`].
-    pub fn finish_prefetch(&mut self, reply: Option<Reply>) {
+    /// Takes the reply, if any, to the call of [`Owner::CatalogPrefetch`]. The pass continues while lookups wait.
+    pub fn finish_prefetch(&mut self, router: &mut Router, reply: Option<Reply>) {
         self.is_prefetching = false;
         let Some(Reply::CachedBuckets(entries)) = reply else { return };
-        match entries.get(MAX_PAGE_ENTRIES as usize - 1) {
+        match entries.last().filter(|_| is_page_full(&entries, MAX_PAGE_ENTRIES as usize)) {
             Some(last) => self.prefetch_cursor.clone_from(&last.name),
             None => (self.prefetch_cursor, self.miss_count) = (String::new(), 0),
         }
         entries.into_iter().for_each(|entry| self.store_entry(&Arc::new(entry)));
+        if !self.prefetch_cursor.is_empty() && !self.lookups.is_empty() {
+            self.start_prefetch(router);
+        }
     }
 
     pub fn remove_lookup(&mut self, key: &LookupKey) -> Lookup {

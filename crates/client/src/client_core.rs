@@ -249,6 +249,10 @@ impl ClientCore {
         self.memory.release_charge(charge);
         progress.end_wait(&mut self.router);
         progress.cancel_calls(&mut self.router);
+        if let Some(lookup) = &progress.lookup {
+            self.buckets
+                .leave_lookup(&mut self.router, lookup, |waiter| self.operations.contains_key(waiter));
+        }
         let (served_keys, next_key) = shared_read
             .map(|read| self.shared_reads.remove_operation(read, key, result.is_ok()))
             .unwrap_or_default();
@@ -294,7 +298,7 @@ impl ClientCore {
                     }
                 }
                 Owner::BucketLookup(key) => self.handle_lookup_result(key, result),
-                Owner::CatalogPrefetch => self.buckets.finish_prefetch(result.reply.ok()),
+                Owner::CatalogPrefetch => self.buckets.finish_prefetch(&mut self.router, result.reply.ok()),
                 Owner::MapFetch => self.handle_map_result(result),
             }
         }

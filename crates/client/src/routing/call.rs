@@ -175,7 +175,7 @@ impl Call {
         Call {
             needs_admission: options.retry == RetryPolicy::Backoff
                 && (matches!(request, CallRequest::Positioned(_) | CallRequest::Forwarded(..))
-                    || matches!(owner, Owner::BucketLookup(_) | Owner::CatalogPrefetch)),
+                    || matches!(owner, Owner::BucketLookup(_))),
             request,
             route_key,
             owner,

@@ -73,6 +73,11 @@ impl Router {
         self.remove_call(key);
     }
 
+    /// Whether the call is unfinished, and the window has not admitted it.
+    pub fn is_call_queued(&self, key: CallKey) -> bool {
+        self.calls.get(key).is_some_and(|call| call.phase == Phase::Queued)
+    }
+
     fn remove_call(&mut self, key: CallKey) -> Option<Call> {
         self.calls.contains_key(key).then(|| self.abandon_copies(key))?;
         self.leave_search(key);

@@ -36,6 +36,8 @@ pub(crate) struct Progress {
     timer: TimerKey,
     /// May include finished calls.
     calls: SmallVec<[CallKey; 2]>,
+    /// The latest lookup that the operation has joined.
+    pub lookup: Option<Box<LookupKey>>,
 }
 
 impl Progress {
@@ -49,6 +51,7 @@ impl Progress {
             waiting_since: None,
             timer: TimerKey::default(),
             calls: SmallVec::new(),
+            lookup: None,
         }
     }
 
@@ -137,7 +140,9 @@ impl Context<'_> {
     /// Requires that the task has no outstanding call, and no write that can still commit.
     pub fn read_catalog(&mut self, name: &str, source: Source) {
         self.progress.start_wait(self.router, self.key, Wait::Catalog);
-        self.buckets.join_lookup(self.router, LookupKey { name: name.to_owned(), source }, self.key);
+        let key = LookupKey { name: name.to_owned(), source };
+        self.progress.lookup = Some(Box::new(key.clone()));
+        self.buckets.join_lookup(self.router, key, self.key);
     }
 
     /// [`super::event::Event::DelayElapsed`] arrives after `delay`, or at the operation's deadline.

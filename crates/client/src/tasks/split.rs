@@ -10,18 +10,21 @@ use super::replies::expect_control_response;
 use crate::errors::{build_no_such_bucket, build_outcome_unknown, build_protocol_error, build_retry_later};
 use crate::routing::call::{CallRequest, CallResult};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The interval doubles, so that a slow controller gets fewer polls than reports.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct SplitTask {
     bucket: String,
     key: String,
     /// Whether the controller may have directed the split.
     is_requested: bool,
+    poll_interval: Duration,
 }
 
 impl SplitTask {
     pub fn new(bucket: String, key: String) -> SplitTask {
-        SplitTask { bucket, key, is_requested: false }
+        SplitTask { bucket, key, is_requested: false, poll_interval: MIN_POLL_INTERVAL }
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
@@ -53,7 +56,10 @@ impl SplitTask {
             SplitProgress::NoSuchBucket => Err(build_no_such_bucket(&self.bucket)),
             SplitProgress::Pending => {
                 self.is_requested = true;
-                context.start_delay(POLL_INTERVAL);
+                // A split that completes shortly before the timeout is still reported.
+                let max_delay = (context.get_remaining_time() / 2).max(MIN_POLL_INTERVAL);
+                context.start_delay(self.poll_interval.min(max_delay));
+                self.poll_interval = (2 * self.poll_interval).min(MAX_POLL_INTERVAL);
                 Ok(None)
             }
             SplitProgress::Complete(child) => Ok(Some(Output::Shard(child.id))),

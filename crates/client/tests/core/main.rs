@@ -2,6 +2,7 @@
 
 mod bucket_updates;
 mod buckets;
+mod catalog_loading;
 mod changes;
 mod congestion;
 mod deletion;
