@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zonemeta_protocol::{ArbiterNeed, Decommissions, MonotonicTime, NodeId, NodeMode};
+use zonemeta_protocol::{ArbiterNeed, Decommissions, MonotonicTime, NodeId};
 
 use crate::machine::ControlMachine;
 
@@ -30,10 +30,7 @@ impl ControlMachine {
         }
         Decommissions {
             map_version: map.version,
-            is_any_pending: map
-                .nodes
-                .iter()
-                .any(|node| self.topology.get_mode(node.id) == NodeMode::Decommissioning),
+            is_any_pending: !self.topology.decommissioning_nodes.is_empty(),
             leaving_ids: self.planning.empty_since.keys().copied().collect(),
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
+use zonemeta_protocol::codec::compute_digest;
 use zonemeta_protocol::{
     BucketId, CatalogBounds, CatalogChanges, CatalogEntry, CatalogQuery, ControlResponse,
 };
@@ -21,6 +22,8 @@ pub struct CatalogCache {
     entries_by_bucket_id: BTreeMap<BucketId, Arc<CatalogEntry>>,
     /// Every name whose latest change has at most this version has that change here.
     version: u64,
+    /// The sum of the digests of the entries' versions, each of which belongs to one change.
+    digest: u64,
 }
 
 impl CatalogCache {
@@ -88,10 +91,12 @@ impl CatalogCache {
             if entry.version > self.get_entry(&entry.name).map_or(0, |cached| cached.version) {
                 let entry = Arc::new(entry);
                 if let Some(previous) = self.entries.insert(entry.name.clone(), entry.clone()) {
+                    self.digest = self.digest.wrapping_sub(compute_digest(&previous.version));
                     self.entries_by_version.remove(&previous.version);
                     previous.iter_bucket_ids().for_each(|id| _ = self.entries_by_bucket_id.remove(&id));
                 }
                 self.entries_by_bucket_id.extend(entry.iter_bucket_ids().map(|id| (id, entry.clone())));
+                self.digest = self.digest.wrapping_add(compute_digest(&entry.version));
                 self.entries_by_version.insert(entry.version, entry);
                 has_changed = true;
             }
@@ -107,6 +112,11 @@ impl CatalogCache {
     /// Returns the `after_version` of the next request for changes.
     pub fn get_version(&self) -> u64 {
         self.version
+    }
+
+    /// Caches with the same entries have the same digest.
+    pub fn get_digest(&self) -> u64 {
+        self.digest
     }
 
     pub fn get_name_count(&self) -> usize {

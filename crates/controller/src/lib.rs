@@ -8,6 +8,7 @@ mod cache;
 mod catalog;
 mod counters;
 mod credentials;
+mod delta_budget;
 mod descriptor_exchange;
 mod epochs;
 mod load_trend;

@@ -7,15 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zonemeta_placement::{PlannerInput, PlannerSettings, plan_changes};
-use zonemeta_protocol::codec::Tagged;
+use zonemeta_protocol::codec::{Tagged, measure_tagged_bytes};
 use zonemeta_protocol::limits::{validate_bucket_name, validate_key};
 use zonemeta_protocol::{
-    ClusterSettings, Directives, Error, Feature, LoadReport, MonotonicTime, NodeId, NodeInfo, NodeMode,
-    PlannedAction, PlannedChange, Reconfiguration, ShardChange, ShardDescriptor, ShardId, ShardLoad,
-    SplitPoint, SplitProgress, validate_failure_domain,
+    ClusterSettings, Directives, Error, FailureDomains, Feature, LoadReport, MapDelta, MonotonicTime, NodeId,
+    NodeInfo, NodeMode, NodeReport, PlannedAction, PlannedChange, Reconfiguration, ShardChange,
+    ShardDescriptor, ShardId, ShardLoad, SplitPoint, SplitProgress, validate_failure_domain,
 };
 use zonemeta_replication::MachineContext;
 
+use crate::delta_budget::DeltaBudget;
 use crate::load_trend::LoadTrend;
 use crate::machine::{ControlMachine, ReadResult, start_read};
 use crate::rows;
@@ -60,6 +61,9 @@ pub(crate) struct Planning {
     pub empty_since: BTreeMap<NodeId, MonotonicTime>,
     /// Includes the nodes that `empty_since` omits for their standbys.
     emptied_nodes: Vec<NodeId>,
+    delta_budget: DeltaBudget,
+    /// The node that has reported the controller's own group.
+    local_node_id: Option<NodeId>,
 }
 
 impl Planning {
@@ -122,6 +126,9 @@ impl ControlMachine {
         }
         let mut reconfigurations = Vec::new();
         for (descriptor, _) in report.shards {
+            if descriptor.id == ShardId::CONTROLLER {
+                self.planning.local_node_id = Some(report.node_id);
+            }
             match self.planning.directives.get(&descriptor.id) {
                 Some(directive) if directive.generation == descriptor.generation => {
                     reconfigurations.push((descriptor.id, directive.clone()))
@@ -140,11 +147,18 @@ impl ControlMachine {
             changes.extend(self.topology.is_newer(&descriptor).then_some(MapChange::Shard(descriptor)));
         }
         self.change_map(changes);
+        let (map_delta, failure_domains) =
+            report.node.and_then(|node| self.take_map_changes(now, report.node_id, node)).unwrap_or_default();
+        let lists = (
+            Vec::from_iter(self.topology.drained_nodes.iter().copied()),
+            self.planning.emptied_nodes.clone(),
+        );
+        let omits_lists =
+            report.node_list_digest == Some(Directives::compute_list_digest(&lists.0, &lists.1));
+        let (drained_nodes, emptied_nodes) = if omits_lists { Default::default() } else { lists };
         Ok(Directives {
-            map_delta: report.node.and_then(|node| self.topology.find_delta(node.map_version)),
-            failure_domains: report.node.and_then(|node| {
-                self.topology.get_map().failure_domains.find_changes(node.failure_domain_version)
-            }),
+            map_delta,
+            failure_domains,
             map_version: self.topology.get_map().version,
             catalog_version: self.catalog.counters.catalog_version,
             cluster_version: self.cluster_version,
@@ -152,9 +166,34 @@ impl ControlMachine {
             report_delay_ms: report_delay.as_millis() as u32,
             max_repair_bytes_per_second: self.settings.max_repair_mib_s.map(|rate| u64::from(rate) << 20),
             is_drained: self.is_drained(report.node_id),
-            drained_nodes: self.topology.drained_nodes.iter().copied().collect(),
-            emptied_nodes: self.planning.emptied_nodes.clone(),
+            drained_nodes,
+            emptied_nodes,
+            omits_lists,
+            failure_domain_version: self.topology.get_map().failure_domains.version,
+            is_registry_settled: self.topology.decommissioning_nodes.is_empty(),
         })
+    }
+
+    /// Returns `None` while the budget is spent. The leader's own node needs none, so the others can fetch from it.
+    fn take_map_changes(
+        &mut self,
+        now: MonotonicTime,
+        node_id: NodeId,
+        node: NodeReport,
+    ) -> Option<(Option<MapDelta>, Option<FailureDomains>)> {
+        let (map, budget) = (self.topology.get_map(), &mut self.planning.delta_budget);
+        let is_local = self.planning.local_node_id == Some(node_id);
+        if !is_local && !budget.has_capacity(now, node.shard_version > node.map_version) {
+            return None;
+        }
+        let changes = (
+            self.topology.find_delta(node.map_version, node.shard_version),
+            map.failure_domains.find_changes(node.failure_domain_version),
+        );
+        if !is_local && (changes.0.is_some() || changes.1.is_some()) {
+            budget.charge_bytes(now, measure_tagged_bytes(&changes), map.nodes.len(), self.cluster_version);
+        }
+        Some(changes)
     }
 
     /// A decommissioning node without replicas must take no new standby, whose report might come after its removal.

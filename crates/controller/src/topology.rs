@@ -10,10 +10,10 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::codec::Tagged;
-use zonemeta_protocol::{ClusterMap, MapDelta, NodeId, NodeInfo, NodeMode, ShardDescriptor, ShardId};
-
-/// Keeps a delta with the longest range bounds below the size limit of a response.
-const MAX_CHANGES_PER_DELTA: usize = 1000;
+use zonemeta_protocol::paging::take_page_of_size;
+use zonemeta_protocol::{
+    ClusterMap, MAP_PAGE_BYTES, MapDelta, NodeId, NodeInfo, NodeMode, ShardDescriptor, ShardId,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum MapChange {
@@ -57,6 +57,7 @@ pub(crate) struct Topology {
     pub removed_addresses: BTreeSet<String>,
     /// The nodes in [`NodeMode::Drained`].
     pub drained_nodes: BTreeSet<NodeId>,
+    pub decommissioning_nodes: BTreeSet<NodeId>,
     /// The generations that were found not to be newer since the map last changed. A search of a large map takes a
     /// dozen cache misses, and every report repeats it for each shard.
     known_generations: FxHashMap<ShardId, u64>,
@@ -70,6 +71,7 @@ impl Topology {
             versions: BTreeMap::new(),
             removed_addresses: BTreeSet::new(),
             drained_nodes: BTreeSet::new(),
+            decommissioning_nodes: BTreeSet::new(),
             known_generations: FxHashMap::default(),
         }
     }
@@ -88,10 +90,8 @@ impl Topology {
         Arc::make_mut(&mut self.map).apply_delta(delta);
         for (version, change) in changes {
             match &change {
-                MapChange::Node { info, mode: NodeMode::Drained } => _ = self.drained_nodes.insert(info.id),
-                MapChange::Node { info: NodeInfo { id, .. }, .. } | MapChange::RemovedNode(id) => {
-                    self.drained_nodes.remove(id);
-                }
+                MapChange::Node { info, mode } => self.record_mode(info.id, *mode),
+                MapChange::RemovedNode(id) => self.record_mode(*id, NodeMode::Active),
                 MapChange::FailureDomain(change) => {
                     let domains = &mut Arc::make_mut(&mut self.map).failure_domains;
                     domains.insert_change(version, change.node_id, change.name.clone());
@@ -105,8 +105,25 @@ impl Topology {
         }
     }
 
-    pub fn find_delta(&self, after_version: u64) -> Option<MapDelta> {
-        build_delta(self.changes.range((Excluded(after_version), Unbounded)).take(MAX_CHANGES_PER_DELTA))
+    fn record_mode(&mut self, node_id: NodeId, mode: NodeMode) {
+        self.drained_nodes.remove(&node_id);
+        self.decommissioning_nodes.remove(&node_id);
+        match mode {
+            NodeMode::Drained => _ = self.drained_nodes.insert(node_id),
+            NodeMode::Decommissioning => _ = self.decommissioning_nodes.insert(node_id),
+            NodeMode::Active => {}
+        }
+    }
+
+    /// Returns the next page for a node that has the changes up to `after_version`, and those of shards up to `shard_version`.
+    pub fn find_delta(&self, after_version: u64, shard_version: u64) -> Option<MapDelta> {
+        // The last omitted change still advances the page's version.
+        let last_omitted =
+            self.changes.range(..=shard_version).next_back().map_or(0, |(&version, _)| version);
+        let changes = self.changes.range((Excluded(after_version), Unbounded));
+        let changes = changes
+            .filter(|&(&version, change)| version >= last_omitted || !matches!(change, MapChange::Shard(_)));
+        build_delta(take_page_of_size(changes, usize::MAX, MAP_PAGE_BYTES).into_iter())
     }
 
     /// Whether the map lacks `descriptor` and every later one of its shard.

@@ -48,7 +48,8 @@ pub enum Input {
     Migration(Box<crate::worker::MigratingShard>),
     /// From [`Effect::Forward`].
     Report(Box<crate::duties::ReportMessage>),
-    OperationResult(Result<Output, Error>),
+    /// Exactly one per [`Effect::RunExchange`].
+    ExchangeResult(crate::Exchange, Result<Output, Error>),
 }
 
 #[derive(Debug)]
@@ -65,8 +66,10 @@ pub enum Effect {
     Run(Job),
     /// For a worker of this node, which may be the same one. The host never drops it.
     Forward { worker_index: usize, input: Input },
-    /// For the node's own client. Its result returns to the same worker.
+    /// For the node's own client. Its result is discarded.
     RunOperation(Operation),
+    /// Likewise, with default options apart from `timeout`. Its result returns to the same worker.
+    RunExchange { exchange: crate::Exchange, operation: Operation, timeout: std::time::Duration },
     /// For [`crate::Worker::add_disk_estimates`], and then [`zonemeta_liveness::Liveness::handle_report`].
     Report(WorkerReport),
 }

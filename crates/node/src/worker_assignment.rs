@@ -108,6 +108,8 @@ impl WorkerAssignment {
             RequestBody::Execute(_)
             | RequestBody::Ping
             | RequestBody::ExchangeRegistry(_)
+            | RequestBody::SyncMap(_)
+            | RequestBody::GetDigests
             | RequestBody::GetMap { .. }
             | RequestBody::GetShards { .. }
             | RequestBody::ListCachedBuckets { .. }

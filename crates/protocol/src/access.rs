@@ -57,7 +57,10 @@ impl RequestBody {
             | RequestBody::Bootstrap(_)
             | RequestBody::Retired
             | RequestBody::WaiveOutage { .. } => Access::Administer,
-            RequestBody::ExchangeRegistry(_) | RequestBody::AnnounceCatalogVersion(_) => Access::Coordinate,
+            RequestBody::SyncMap(_)
+            | RequestBody::GetDigests
+            | RequestBody::ExchangeRegistry(_)
+            | RequestBody::AnnounceCatalogVersion(_) => Access::Coordinate,
             RequestBody::Shard(_, request) => request.get_access(),
             RequestBody::Relay(_, request) => request.get_access(),
         }

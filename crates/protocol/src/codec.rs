@@ -77,3 +77,8 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a 
 pub(crate) fn describe_error<T>(error: impl std::fmt::Debug) -> DecodeError {
     DecodeError { type_name: std::any::type_name::<T>(), reason: format!("{error:?}") }
 }
+
+/// Returns a hash of the positional encoding of `value`, which is the same in every build.
+pub fn compute_digest<T: Serialize + ?Sized>(value: &T) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&encode(value))
+}

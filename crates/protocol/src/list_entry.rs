@@ -160,6 +160,7 @@ impl Reply {
             Reply::Map(map) => {
                 sum_sizes(&map.shards, get_range_bytes) + sum_sizes(&map.nodes, |node| node.address.len())
             }
+            Reply::MapChanges(changes) => crate::codec::measure_tagged_bytes(changes),
             Reply::Replicas { replicas, .. } => {
                 sum_sizes(replicas, |replica| get_range_bytes(&replica.descriptor))
             }

@@ -12,11 +12,20 @@ pub const PAGE_BYTES: usize = 1 << 20;
 
 /// Returns the first page of `items`, with at most `max_count` of them. It takes no item beyond the page from the iterator.
 pub fn take_page<T: Serialize>(items: impl IntoIterator<Item = T>, max_count: usize) -> Vec<T> {
+    take_page_of_size(items, max_count, PAGE_BYTES)
+}
+
+/// Like [`take_page`], with `page_bytes` in place of [`PAGE_BYTES`].
+pub fn take_page_of_size<T: Serialize>(
+    items: impl IntoIterator<Item = T>,
+    max_count: usize,
+    page_bytes: usize,
+) -> Vec<T> {
     let (mut page, mut size_bytes) = (Vec::new(), 0);
     for item in items.into_iter().take(max_count) {
         size_bytes += measure_tagged_bytes(&item);
         page.push(item);
-        if size_bytes >= PAGE_BYTES {
+        if size_bytes >= page_bytes {
             break;
         }
     }

@@ -53,6 +53,9 @@ pub struct LoadReport {
     pub is_overloaded: bool,
     /// The shards that the worker leads. A report between two measurements has no loads.
     pub shards: Vec<(ShardDescriptor, Option<ShardLoad>)>,
+    /// The [`Directives::compute_list_digest`] of the lists that the node has.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub node_list_digest: Option<u64>,
 }
 
 impl LoadReport {
@@ -69,10 +72,11 @@ impl LoadReport {
     /// Returns reports that each fit in a frame. Only the first describes the node.
     pub fn divide_report(mut self) -> Vec<LoadReport> {
         let remainder = self.shards.split_off(self.shards.len().min(LoadReport::MAX_SHARD_COUNT));
-        let LoadReport { node_id, is_unreachable, .. } = self;
+        let LoadReport { node_id, is_unreachable, node_list_digest, .. } = self;
         let build_report = |shards: &[_]| LoadReport {
             node_id,
             is_unreachable,
+            node_list_digest,
             shards: shards.to_vec(),
             ..LoadReport::default()
         };
@@ -85,6 +89,9 @@ pub struct NodeReport {
     pub map_version: u64,
     #[serde(default, with = "crate::codec::tagged_only")]
     pub failure_domain_version: u64,
+    /// If above `map_version`, the node has copied the shards of this version, and needs only the other changes up to it.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub shard_version: u64,
     /// The node's [`crate::WIRE_VERSION`].
     pub max_version: u32,
     pub worker_count: u16,
@@ -104,9 +111,9 @@ pub struct NodeReport {
 /// The controller's answer to a [`LoadReport`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directives {
-    /// One page of the changes after [`NodeReport::map_version`], if there are any.
+    /// One page of the changes after [`NodeReport::map_version`], if there are any and the controller's budget allows.
     pub map_delta: Option<MapDelta>,
-    /// The changes after [`NodeReport::failure_domain_version`], if there are any.
+    /// The changes after [`NodeReport::failure_domain_version`], likewise.
     #[serde(default, with = "crate::codec::tagged_only")]
     pub failure_domains: Option<crate::FailureDomains>,
     pub map_version: u64,
@@ -126,6 +133,20 @@ pub struct Directives {
     /// The decommissioning nodes without replicas, in the order of IDs. Leaders move their standbys where they can.
     #[serde(default, with = "crate::codec::tagged_only")]
     pub emptied_nodes: Vec<NodeId>,
+    /// Whether both lists are omitted, because they match [`LoadReport::node_list_digest`].
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub omits_lists: bool,
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub failure_domain_version: u64,
+    /// Whether no node is being decommissioned at `map_version`. Release 0.4.0 never sets it.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub is_registry_settled: bool,
+}
+
+impl Directives {
+    pub fn compute_list_digest(drained_nodes: &[NodeId], emptied_nodes: &[NodeId]) -> u64 {
+        crate::codec::compute_digest(&(drained_nodes, emptied_nodes))
+    }
 }
 
 #[cfg(test)]

@@ -70,6 +70,8 @@ pub enum Feature {
     SafeRestores,
     /// A peer frame may be divided, so that control messages pass between its parts.
     FrameFragments,
+    /// Nodes fetch map changes from each other, and compare digests before they exchange registries.
+    PeerSync,
 }
 
 impl Feature {

@@ -108,6 +108,10 @@ pub enum RequestBody {
         /// From the inventory.
         credentials: Vec<crate::Credential>,
     },
+    /// From a node. Returns `MapChanges`.
+    SyncMap(Box<crate::MapSync>),
+    /// From a node. Returns `Digests`.
+    GetDigests,
 }
 
 /// The most positions in a [`RequestBody::GetShards`].
@@ -227,6 +231,12 @@ pub enum Reply {
     HotKeys {
         worker_count: u32,
         hot_keys: Box<crate::HotKeys>,
+    },
+    MapChanges(Box<crate::MapChanges>),
+    /// Of the node's registry, and of its copy of the catalog. Nodes with equal ones have nothing to exchange.
+    Digests {
+        registry: u64,
+        catalog: u64,
     },
 }
 

@@ -55,6 +55,7 @@ pub use replica::{
     ChildReplica, ConfirmationRound, JobOutput, LeaderHint, Replica, RoundStatus, find_running_shard,
 };
 pub use replica_rows::{create_initial_replicas, has_replicas};
+pub use retry::compute_backoff;
 pub use rollback::{
     BootMarker, ProtectionRecords, ReplicaIterator, RollbackChecks, RollbackProtection, ShardChecks,
     StartParameters, WorkerReplicas,

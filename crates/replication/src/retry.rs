@@ -7,8 +7,8 @@ use zonemeta_protocol::MonotonicTime;
 /// The longest round trip of a link that counts as live.
 pub(crate) const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(4);
 
-/// Returns `base_interval`, doubled for each attempt after the first, up to [`MAX_RETRY_INTERVAL`].
-pub(crate) fn compute_backoff(base_interval: Duration, attempt_count: u32) -> Duration {
+/// Returns `base_interval`, doubled for each attempt after the first, up to 4 s.
+pub fn compute_backoff(base_interval: Duration, attempt_count: u32) -> Duration {
     let factor = 2_u32.saturating_pow(attempt_count.saturating_sub(1));
     base_interval.saturating_mul(factor).min(MAX_RETRY_INTERVAL).max(base_interval)
 }

@@ -35,7 +35,7 @@ pub enum ClientEvent {
 /// Who receives the result of an operation.
 pub enum Caller {
     Application(Box<Submission>),
-    Worker(usize),
+    Worker(usize, Option<zonemeta_node::Exchange>),
     Operator,
     /// Has the index of a step of the backup.
     Backup(usize),
@@ -252,8 +252,9 @@ impl World {
                             Err(_) => counts.timed_out += 1,
                         }
                     }
-                    Caller::Worker(worker) => {
-                        self.send_to_worker(node, worker, Input::OperationResult(result))
+                    Caller::Worker(_, None) => {}
+                    Caller::Worker(worker, Some(exchange)) => {
+                        self.send_to_worker(node, worker, Input::ExchangeResult(exchange, result))
                     }
                 }
             }

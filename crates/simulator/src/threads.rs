@@ -344,7 +344,11 @@ impl World {
             }
             Effect::RunOperation(operation) => {
                 let client = self.get_member(node).client;
-                self.submit_operation(client, operation, Options::default(), Caller::Worker(worker));
+                self.submit_operation(client, operation, Options::default(), Caller::Worker(worker, None));
+            }
+            Effect::RunExchange { exchange, operation, timeout } => {
+                let (client, caller) = (self.get_member(node).client, Caller::Worker(worker, Some(exchange)));
+                self.submit_operation(client, operation, Options::with_timeout(timeout), caller);
             }
             Effect::Report(mut report) => {
                 let now = self.read_node_time(node).monotonic;

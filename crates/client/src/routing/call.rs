@@ -2,8 +2,8 @@
 
 use smallvec::SmallVec;
 use zonemeta_protocol::{
-    BucketId, CatalogQuery, ClusterMap, ControlRequest, Error, Flow, MonotonicTime, NodeId, Reply,
-    RequestBody, ShardId, ShardRequest,
+    BucketId, CatalogQuery, ClusterMap, ControlRequest, Error, Flow, MonotonicTime, NodeId, PlacementRequest,
+    Reply, RequestBody, ShardId, ShardRequest,
 };
 
 use super::slot_index::SlotIndex;
@@ -39,6 +39,25 @@ impl CallRequest {
 
     pub fn from_control(request: ControlRequest) -> CallRequest {
         CallRequest::Shard(ShardId::CONTROLLER, ShardRequest::Control(request))
+    }
+
+    /// Whether a node sends the request periodically. Retries of all nodes would keep its receiver overloaded.
+    pub fn is_repeated_by_node(&self) -> bool {
+        match self {
+            CallRequest::Shard(_, ShardRequest::Control(ControlRequest::Placement(request))) => {
+                matches!(**request, PlacementRequest::Report(_) | PlacementRequest::ReportArbiters { .. })
+            }
+            CallRequest::Shard(_, ShardRequest::Control(request)) => matches!(
+                request,
+                ControlRequest::SyncCatalog(_)
+                    | ControlRequest::ReportDamage { .. }
+                    | ControlRequest::ReportCatalogLimit { .. }
+            ),
+            CallRequest::Node(_, body) => {
+                matches!(body, RequestBody::SyncMap(_) | RequestBody::QueryCatalog(CatalogQuery::Sync(_)))
+            }
+            _ => false,
+        }
     }
 
     pub(super) fn is_mutation(&self) -> bool {

@@ -28,7 +28,10 @@ impl CallTask {
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
         if let Some(request) = self.request.take() {
-            context.start_call(0, *request);
+            match request.is_repeated_by_node() {
+                true => context.start_returned_call(0, *request),
+                false => context.start_call(0, *request),
+            }
         }
         let Event::CallFinished { result, .. } = event else { return Ok(None) };
         match result.reply {

@@ -5,6 +5,7 @@ mod catalog;
 mod credentials;
 mod deferred_moves;
 mod delayed_changes;
+mod delta_budget;
 mod epochs;
 mod harness;
 mod placement;

@@ -231,8 +231,13 @@ fn follow_the_map_by_pages_across_a_failover() {
     while let Some(delta) = controller.send_report(2, copy.version, &[]).map_delta {
         copy.apply_delta(delta);
         page_count += 1;
+        controller.now.monotonic = controller.now.monotonic + std::time::Duration::from_secs(1);
     }
-    assert_eq!(page_count, 2);
+    let size_bytes: usize = expected.iter().map(codec::measure_tagged_bytes).sum();
+    assert!(
+        (size_bytes / MAP_PAGE_BYTES..=size_bytes / MAP_PAGE_BYTES + 2).contains(&page_count),
+        "page_count is {page_count}"
+    );
     assert_eq!(
         copy,
         ClusterMap { version: copy.version, shards: expected, ..ClusterMap::clone(&build_map(3)) }

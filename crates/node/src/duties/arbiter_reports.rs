@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::{Decommissions, MonotonicTime, PlacementRequest};
 
+use crate::Exchange;
 use crate::worker::WorkerHandle;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,7 +19,7 @@ pub(super) struct ArbiterReporter {
 impl ArbiterReporter {
     pub fn send_due_report(&mut self, worker: &mut WorkerHandle) {
         let now = worker.context.now.monotonic;
-        if now < self.report_at {
+        if now < self.report_at || !worker.can_start_exchange(Exchange::ArbiterReport) {
             return;
         }
         let arbiter_ids = worker.protection.list_needed_arbiters();
@@ -26,7 +27,10 @@ impl ArbiterReporter {
             self.report_at = now + REPORT_INTERVAL;
             let (node_id, arbiter_ids) =
                 (worker.context.node_id, arbiter_ids.into_iter().flatten().collect());
-            worker.run_operation(PlacementRequest::ReportArbiters { node_id, arbiter_ids }.into());
+            worker.run_exchange(
+                Exchange::ArbiterReport,
+                PlacementRequest::ReportArbiters { node_id, arbiter_ids }.into(),
+            );
         }
     }
 

@@ -3,30 +3,34 @@
 //! The map normally comes from the controller. A node that was down while nodes were added or the controller moved
 //! may know none of its voters, or lack the address of the candidate that needs its vote.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use zonemeta_protocol::codec::compute_digest;
 use zonemeta_protocol::{
-    ClusterMap, FailureDomains, MAX_NODE_COUNT, MapDelta, MonotonicTime, NodeId, NodeInfo, Operation,
-    Position, Rejection, Reply, RequestBody, ShardId,
+    ClusterMap, Feature, MAX_NODE_COUNT, MonotonicTime, NodeId, NodeInfo, Operation, Position, Rejection,
+    Reply, RequestBody, ShardId,
 };
 
 use super::catalog::CatalogCopy;
 use super::map_updates::{MapUpdater, may_have_later_map_file};
+use super::targets::TargetCycle;
+use crate::Exchange;
 use crate::redirect::build_map_page;
 use crate::worker::WorkerHandle;
 
-/// Each new target costs a connection, so a node cycles through this many, and replaces one after each cycle.
-const TARGET_COUNT: usize = 8;
+/// Registries can differ for good, such as by a removed node. The same two are exchanged at most this often.
+const REPETITION_INTERVAL: Duration = Duration::from_secs(8);
 /// In ticks. A read of a bad sector can take seconds, during which other updates of the map are dropped.
 const MAP_REREAD_TICK_COUNT: usize = 4;
 const DUPLICATE_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Discovery {
-    map_updater: MapUpdater,
-    exchange_count: usize,
+    pub map_updater: MapUpdater,
+    targets: TargetCycle,
+    /// The local and the remote digest of each recent exchange of registries, and its time.
+    recent_exchanges: Vec<((u64, u64), MonotonicTime)>,
     duplicate_warning_at: MonotonicTime,
 }
 
@@ -39,37 +43,59 @@ fn build_registry(worker: &WorkerHandle) -> Arc<ClusterMap> {
     Arc::new(registry)
 }
 
-impl Discovery {
-    /// Applies a page of the controller's changes.
-    pub fn apply_changes(
-        &mut self,
-        worker: &mut WorkerHandle,
-        delta: Option<MapDelta>,
-        failure_domains: Option<FailureDomains>,
-    ) {
-        if delta.is_some() || failure_domains.is_some() {
-            self.map_updater.update_map(worker, move |map| {
-                map.apply_delta(delta.unwrap_or_default());
-                map.failure_domains.merge_changes(failure_domains.unwrap_or_default());
-            });
-        }
-    }
+/// Returns those of the registry and of the catalog.
+pub(super) fn compute_digests(worker: &WorkerHandle, catalog: &CatalogCopy) -> [u64; 2] {
+    let registry = build_registry(worker);
+    [compute_digest(&(&registry.nodes, registry.controller.generation)), catalog.get_cache().get_digest()]
+}
 
+fn send_registry(worker: &mut WorkerHandle, node_id: NodeId) {
+    let body = Box::new(RequestBody::ExchangeRegistry(build_registry(worker)));
+    worker.run_exchange(Exchange::Registry(node_id), Operation::CallNode { node_id, body });
+}
+
+impl Discovery {
     /// Call about once a second.
     pub fn handle_slow_tick(&mut self, worker: &mut WorkerHandle, catalog: &mut CatalogCopy) {
         self.warn_of_duplicates(worker);
-        let registry = build_registry(worker);
         if let Some(node_id) = self.choose_exchange_target(worker) {
-            let body = Box::new(RequestBody::ExchangeRegistry(registry.clone()));
-            worker.run_operation(Operation::CallNode { node_id, body });
-            if worker.is_controller_silent() {
+            if !Feature::PeerSync.is_enabled(worker.context.cluster_version) {
+                if worker.can_start_exchange(Exchange::Registry(node_id)) {
+                    send_registry(worker, node_id);
+                }
                 catalog.request_page(worker, node_id);
+            } else if worker.can_start_exchange(Exchange::Digests(node_id)) {
+                let body = Box::new(RequestBody::GetDigests);
+                worker.run_exchange(Exchange::Digests(node_id), Operation::CallNode { node_id, body });
             }
         }
-        self.merge_registry(worker, registry);
+        self.merge_registry(worker, build_registry(worker));
         self.reread_stored_registry(worker);
         if worker.context.map.find_node(worker.context.node_id).is_none() {
             self.complete_bootstrap_registry(worker, &worker.node.clone().settings.initial_nodes);
+        }
+    }
+
+    /// Starts the exchanges with `node_id` for which its `digests` differ from the local ones.
+    pub fn compare_digests(
+        &mut self,
+        worker: &mut WorkerHandle,
+        catalog: &mut CatalogCopy,
+        node_id: NodeId,
+        [registry_digest, catalog_digest]: [u64; 2],
+    ) {
+        let [local_registry_digest, local_catalog_digest] = compute_digests(worker, catalog);
+        let (now, digests) = (worker.context.now.monotonic, (local_registry_digest, registry_digest));
+        self.recent_exchanges.retain(|&(_, time)| now - time < REPETITION_INTERVAL);
+        if local_registry_digest != registry_digest
+            && self.recent_exchanges.iter().all(|&(exchanged, _)| exchanged != digests)
+            && worker.can_start_exchange(Exchange::Registry(node_id))
+        {
+            self.recent_exchanges.push((digests, now));
+            send_registry(worker, node_id);
+        }
+        if local_catalog_digest != catalog_digest {
+            catalog.request_page(worker, node_id);
         }
     }
 
@@ -95,7 +121,7 @@ impl Discovery {
 
     fn reread_stored_registry(&mut self, worker: &mut WorkerHandle) {
         if may_have_later_map_file(worker.node, &worker.context.map)
-            && self.exchange_count.is_multiple_of(MAP_REREAD_TICK_COUNT)
+            && self.targets.selection_count.is_multiple_of(MAP_REREAD_TICK_COUNT)
         {
             let node = worker.node.clone();
             self.map_updater.update_map(worker, move |map| {
@@ -127,13 +153,7 @@ impl Discovery {
             let silent_peers = worker.context.view.peers.iter().filter(|peer| peer.granted_epoch.is_none());
             silent_peers.map(|peer| peer.node_id).collect()
         };
-        self.exchange_count += 1;
-        let count = self.exchange_count;
-        // Nodes choose independently, so news reaches all of them in a logarithmic number of rounds.
-        let first_index = rustc_hash::FxBuildHasher.hash_one(local_id) as u32 as usize;
-        node_ids
-            .get((first_index + count / TARGET_COUNT + count % TARGET_COUNT) % node_ids.len().max(1))
-            .copied()
+        self.targets.select_next_target(local_id, &node_ids)
     }
 
     pub fn exchange_registry(

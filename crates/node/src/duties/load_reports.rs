@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use zonemeta_protocol::{
-    Directives, LoadReport, MonotonicTime, NodeReport, PlacementRequest, RetentionPeriods, Traffic,
-    WIRE_VERSION,
+    ControlRequest, Directives, LoadReport, MonotonicTime, NodeId, NodeReport, PlacementRequest,
+    RetentionPeriods, Traffic, WIRE_VERSION,
 };
 
 use super::DUTY_WORKER_INDEX;
+use super::map_sync::MapFollower;
 use super::space::SpaceMonitor;
 use crate::core_speed::CoreSpeedEstimator;
 use crate::worker::WorkerHandle;
-use crate::{Effect, Input};
+use crate::{Effect, Exchange, Input};
 
 pub(crate) const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// The map of a controller that was unavailable, or was recovered, is stale until the leaders have reported to it.
@@ -33,9 +34,13 @@ pub(crate) struct Reporter {
     measure_at: MonotonicTime,
     /// See [`Directives::report_delay_ms`].
     delay: Duration,
-    /// Another page of map changes is due once the map has this version.
-    next_page_after: Option<u64>,
-    /// The parts for the next tick.
+    /// Whether the controller has sent a page of map changes that was not the last.
+    pub is_map_page_due: bool,
+    /// The latest [`Directives::drained_nodes`] and [`Directives::emptied_nodes`].
+    node_lists: (Vec<NodeId>, Vec<NodeId>),
+    /// It accompanies `unsent`.
+    limit_report: Option<ControlRequest>,
+    /// The parts for the next tick at which no report is outstanding.
     unsent: Option<LoadReport>,
     /// The node's totals: the latest, and those of the previous measurement.
     traffic: Traffic,
@@ -64,11 +69,6 @@ impl Reporter {
         now >= self.measure_at + self.delay
     }
 
-    /// Whether the node has applied a page of map changes that was not the last.
-    pub fn is_map_page_due(&self, map_version: u64) -> bool {
-        self.next_page_after.is_some_and(|version| version <= map_version)
-    }
-
     pub fn end_delay(&mut self) {
         self.delay = Duration::ZERO;
     }
@@ -87,11 +87,10 @@ impl Reporter {
         space: &SpaceMonitor,
         part: LoadReport,
         is_measuring: bool,
+        limit_report: Option<ControlRequest>,
     ) {
         let (now, settings) = (worker.context.now.monotonic, &worker.node.settings);
         let node = NodeReport {
-            map_version: worker.context.map.version,
-            failure_domain_version: worker.context.map.failure_domains.version,
             max_version: WIRE_VERSION,
             worker_count: settings.worker_count as u16,
             core_speed: self.core_speed.get_speed(),
@@ -102,6 +101,7 @@ impl Reporter {
                 garbage_grace_period_s: Some(settings.garbage_grace_period.as_secs()),
                 outcome_retention_s: Some(settings.outcome_retention.as_secs()),
             },
+            ..NodeReport::default()
         };
         let configured = settings.initial_nodes.iter().find(|node| node.id == settings.node_id);
         self.add_part(LoadReport {
@@ -110,13 +110,10 @@ impl Reporter {
             node: Some(node),
             ..part
         });
-        self.next_page_after = None;
+        (self.is_map_page_due, self.limit_report) = (false, limit_report);
         if is_measuring {
             (self.measure_at, self.delay) = (now + REPORT_INTERVAL, Duration::ZERO);
             broadcast_message(worker, || ReportMessage::Measure);
-        }
-        if !is_measuring || worker.node.settings.worker_count == 1 {
-            self.send_report(worker);
         }
     }
 
@@ -125,14 +122,31 @@ impl Reporter {
         self.traffic.combine_counts(previous, u64::saturating_sub).scale_to_second(now - measured_at)
     }
 
-    pub(super) fn send_report(&mut self, worker: &mut WorkerHandle) {
-        for report in self.unsent.take().into_iter().flat_map(LoadReport::divide_report) {
-            worker.run_operation(PlacementRequest::Report(report).into());
+    /// Parts without the node's data wait for a measurement that is due, which they would otherwise delay.
+    pub(super) fn send_report(&mut self, worker: &mut WorkerHandle, map: &mut MapFollower) {
+        let is_measurement_due = self.is_measurement_due(worker.context.now.monotonic);
+        let is_due = |report: &mut LoadReport| {
+            (report.node.is_some() || !is_measurement_due) && worker.can_start_exchange(Exchange::LoadReport)
+        };
+        let Some(mut report) = self.unsent.take_if(is_due) else { return };
+        report.node.iter_mut().for_each(|node| map.add_versions(&worker.context.map, node));
+        report.node_list_digest =
+            Some(Directives::compute_list_digest(&self.node_lists.0, &self.node_lists.1));
+        for part in report.divide_report() {
+            worker.run_exchange(Exchange::LoadReport, PlacementRequest::Report(part).into());
+        }
+        if let Some(request) = self.limit_report.take() {
+            worker.run_exchange(Exchange::LoadReport, request.into());
         }
     }
 
-    /// Call with each answer to a report, before it ends the controller's silence.
-    pub(super) fn handle_answer(&mut self, worker: &mut WorkerHandle, directives: &Directives) {
+    /// Call with each answer to a report, before it ends the controller's silence. Inserts the lists that it omits.
+    pub(super) fn handle_answer(&mut self, worker: &mut WorkerHandle, directives: &mut Directives) {
+        if directives.omits_lists {
+            (directives.drained_nodes, directives.emptied_nodes) = self.node_lists.clone();
+        } else {
+            self.node_lists = (directives.drained_nodes.clone(), directives.emptied_nodes.clone());
+        }
         broadcast_message(worker, || {
             ReportMessage::Directives(Box::new(Directives {
                 map_delta: None,
@@ -151,8 +165,5 @@ impl Reporter {
             worker.node.rebuild.confirm_map_version(directives.map_version);
         }
         self.delay = Duration::from_millis(directives.report_delay_ms.into());
-        if let Some(delta) = &directives.map_delta {
-            self.next_page_after = (delta.version < directives.map_version).then_some(delta.version);
-        }
     }
 }

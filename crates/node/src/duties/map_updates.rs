@@ -12,7 +12,7 @@ use crate::worker::{NodeContext, WorkerHandle, is_recovered_since};
 const MAP_WRITE_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(super) struct MapUpdater {
+pub(crate) struct MapUpdater {
     write_at: MonotonicTime,
     is_updating: Arc<AtomicBool>,
 }
@@ -34,7 +34,11 @@ fn is_restart_affected(previous: &ClusterMap, map: &ClusterMap, node_id: NodeId)
 }
 
 impl MapUpdater {
-    /// Drops `update` while another is being applied. The next report or exchange repeats it.
+    pub fn is_updating(&self) -> bool {
+        self.is_updating.load(Ordering::Acquire)
+    }
+
+    /// Drops `update` while another is being applied. The next exchange repeats it.
     pub fn update_map(
         &mut self,
         worker: &mut WorkerHandle,

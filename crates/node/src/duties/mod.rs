@@ -8,12 +8,14 @@ mod discovery;
 mod drain_marker;
 mod fence_log;
 mod load_reports;
+mod map_sync;
 mod map_updates;
 mod space;
+mod targets;
 
 use zonemeta_protocol::{
-    ControlResponse, Directives, LoadReport, PlacementResponse, RecoveryEpoch, RecoveryFences, RecoveryState,
-    Reply,
+    ControlResponse, Decommissions, Directives, LoadReport, PlacementResponse, RecoveryEpoch, RecoveryFences,
+    RecoveryState, Reply,
 };
 use zonemeta_storage::{KeySpan, StorageResult};
 
@@ -25,8 +27,9 @@ use self::drain_marker::DrainMarker;
 use self::fence_log::FenceLog;
 use self::load_reports::Reporter;
 pub(crate) use self::load_reports::{REPORT_INTERVAL, ReportMessage};
+use self::map_sync::MapFollower;
 use self::space::SpaceMonitor;
-use crate::join::verify_zone;
+use crate::Exchange;
 use crate::worker::{NodeContext, WorkerHandle};
 
 /// The worker that holds the duties. It gets every request and frame that names no shard or worker.
@@ -37,6 +40,7 @@ pub(crate) struct NodeDuties {
     pub catalog: CatalogCopy,
     pub discovery: Discovery,
     pub fence_log: FenceLog,
+    pub map: MapFollower,
     pub reporter: Reporter,
     pub space: SpaceMonitor,
     arbiter_reporter: ArbiterReporter,
@@ -60,58 +64,80 @@ impl NodeDuties {
 
     /// Call at each tick once the node has started.
     pub fn send_reports(&mut self, worker: &mut WorkerHandle) {
-        self.reporter.send_report(worker);
+        self.reporter.send_report(worker, &mut self.map);
+        self.map.apply_pending_updates(worker, &mut self.discovery.map_updater);
+        self.map.request_changes(worker);
         self.arbiter_reporter.send_due_report(worker);
     }
 
     /// `part` is that of the worker with the duties.
     pub fn start_report(&mut self, worker: &mut WorkerHandle, part: LoadReport, is_measuring: bool) {
-        self.reporter.start_report(worker, &self.space, part, is_measuring);
-        if is_measuring {
-            self.catalog.report_limit(worker);
+        let limit_report = is_measuring.then(|| self.catalog.build_limit_report(worker)).flatten();
+        self.reporter.start_report(worker, &self.space, part, is_measuring, limit_report);
+        if !is_measuring || worker.node.settings.worker_count == 1 {
+            self.reporter.send_report(worker, &mut self.map);
         }
     }
 
-    /// Returns the directives in `reply`, which the other workers have been sent. The caller applies its own part, and
-    /// passes the rest to [`NodeDuties::apply_directives`].
-    pub fn handle_reply(&mut self, worker: &mut WorkerHandle, reply: Reply) -> Option<Directives> {
-        match reply {
-            Reply::CachedBuckets(entries) => self.catalog.handle_page(entries),
-            Reply::Map(registry) => self.discovery.merge_registry(worker, registry),
-            Reply::Control(response) => match *response {
-                ControlResponse::Placement(PlacementResponse::Directives(directives)) => {
-                    self.reporter.handle_answer(worker, &directives);
-                    return Some(directives);
+    /// `reply` is `None` after a failure. Returns its directives, which the other workers have been sent, for the caller's
+    /// own shards. Fails if the node is registered in another zone than its configured one.
+    pub fn handle_result(
+        &mut self,
+        worker: &mut WorkerHandle,
+        exchange: Exchange,
+        reply: Option<Reply>,
+    ) -> StorageResult<Option<Directives>> {
+        let mut directives = None;
+        match (exchange, reply) {
+            (Exchange::MapSync(source), reply) => {
+                let changes =
+                    if let Some(Reply::MapChanges(changes)) = reply { Some(*changes) } else { None };
+                self.map.finish_sync(worker, source, changes)?
+            }
+            (Exchange::CatalogSync { relay_id, .. }, reply) => {
+                self.catalog.handle_sync_result(worker, relay_id, reply)
+            }
+            (Exchange::Digests(node_id), Some(Reply::Digests { registry, catalog })) => {
+                self.discovery.compare_digests(worker, &mut self.catalog, node_id, [registry, catalog])
+            }
+            (_, Some(Reply::CachedBuckets(entries))) => self.catalog.handle_page(entries),
+            (_, Some(Reply::Map(registry))) => self.discovery.merge_registry(worker, registry),
+            (_, Some(Reply::Control(response))) => match *response {
+                ControlResponse::Placement(PlacementResponse::Directives(answer)) => {
+                    self.apply_directives(worker, directives.insert(answer))?
                 }
                 ControlResponse::Placement(PlacementResponse::Decommissions(decommissions)) => {
                     self.arbiter_reporter.handle_answer(worker, decommissions)
                 }
-                ControlResponse::Entries(changes) => self.catalog.handle_changes(changes),
-                ControlResponse::Changes(changes) => self.catalog.finish_sync(changes),
                 _ => {}
             },
             _ => {}
         }
-        None
+        self.map.apply_pending_updates(worker, &mut self.discovery.map_updater);
+        Ok(directives)
     }
 
-    /// Fails if the node is registered in another zone than its configured one.
-    pub fn apply_directives(
+    fn apply_directives(
         &mut self,
         worker: &mut WorkerHandle,
-        directives: Directives,
+        directives: &mut Directives,
     ) -> StorageResult<()> {
         self.drain_marker.store_value(worker, directives.is_drained);
         self.catalog.follow_version(directives.catalog_version);
-        if let Some(delta) = &directives.map_delta {
-            // The controller uses a node only after it has reported the version of its registration.
-            verify_zone(&worker.node.settings, &delta.added_nodes)?;
-            if delta.removed_nodes.contains(&worker.context.node_id) {
-                tracing::info!("this node is decommissioned, and can be stopped");
-            }
+        let map_version = directives.map_version;
+        if directives.is_registry_settled {
+            let decommissions = Decommissions { map_version, is_any_pending: false, leaving_ids: Vec::new() };
+            self.arbiter_reporter.handle_answer(worker, decommissions);
         }
-        self.discovery.apply_changes(worker, directives.map_delta, directives.failure_domains);
+        self.reporter.is_map_page_due |= self.map.apply_directives(worker, directives)?;
+        directives.map_version = self.map.get_required_version(map_version);
+        self.reporter.handle_answer(worker, directives);
         Ok(())
+    }
+
+    pub fn build_digests(&self, worker: &WorkerHandle) -> Reply {
+        let [registry, catalog] = discovery::compute_digests(worker, &self.catalog);
+        Reply::Digests { registry, catalog }
     }
 
     /// Returns an epoch that every later recovery must exceed.

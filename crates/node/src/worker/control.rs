@@ -4,21 +4,23 @@
 use std::time::Duration;
 
 use zonemeta_protocol::{
-    ClusterMap, ControlRequest, Directives, Error, LoadReport, MonotonicTime, Output, Request, RequestBody,
-    ShardRequest, Traffic,
+    ClusterMap, ControlRequest, Directives, Error, LoadReport, MonotonicTime, Output, Reply, Request,
+    RequestBody, ShardRequest, Traffic,
 };
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
 use crate::duties::{DUTY_WORKER_INDEX, NodeDuties, REPORT_INTERVAL, ReportMessage};
+use crate::exchange::Exchanges;
 use crate::shard::Shard;
-use crate::{ConnectionId, Effect, Input};
+use crate::{ConnectionId, Exchange, Input};
 
 /// The controller answers a report every second.
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct ControlLink {
+    pub exchanges: Exchanges,
     /// When the latest answer arrived, plus the delay that it has granted.
     silent_since: MonotonicTime,
     is_report_delayed: bool,
@@ -57,11 +59,14 @@ impl Worker {
         self.run_duty(NodeDuties::send_reports);
         self.end_delay_after_request();
         self.control.is_overloaded |= self.get_admission_filter().is_some();
+        let now = self.context.now.monotonic;
+        if !self.control.exchanges.can_start(now, Exchange::LoadReport) {
+            return;
+        }
         let reporter = self.duties.as_ref().map(|duties| &duties.reporter);
-        let is_measuring =
-            reporter.is_some_and(|reporter| reporter.is_measurement_due(self.context.now.monotonic));
+        let is_measuring = reporter.is_some_and(|reporter| reporter.is_measurement_due(now));
         let has_news = self.sum_generations() != self.control.reported_generations
-            || reporter.is_some_and(|reporter| reporter.is_map_page_due(self.context.map.version));
+            || reporter.is_some_and(|reporter| reporter.is_map_page_due);
         if is_measuring || has_news && !self.control.is_awaiting_directives {
             self.submit_report_part(is_measuring);
         }
@@ -132,7 +137,9 @@ impl Worker {
     /// Names the voters that need a peer's rows, so that no drain of that peer completes. Call while there is damage.
     pub(super) fn report_damage(&mut self) {
         let now = self.context.now.monotonic;
-        if now < self.control.damage_report_at {
+        if now < self.control.damage_report_at
+            || !self.control.exchanges.can_start(now, Exchange::DamageReport)
+        {
             return;
         }
         let damaged_shards = self
@@ -143,22 +150,23 @@ impl Worker {
         if !shard_ids.is_empty() {
             self.control.damage_report_at = now + REPORT_INTERVAL;
             let request = ControlRequest::ReportDamage { node_id: self.context.node_id, shard_ids };
-            self.effect_buffer.effects.push(Effect::RunOperation(request.into()));
+            let effect = self.control.exchanges.start_operation(now, Exchange::DamageReport, request.into());
+            self.effect_buffer.effects.push(effect);
         }
     }
 
-    /// Only the node's duties wait for the result of an operation.
-    pub(super) fn handle_operation_result(&mut self, result: Result<Output, Error>) -> StorageResult<()> {
-        let Ok(Output::Reply(reply)) = result else { return Ok(()) };
-        let Some(mut directives) =
-            self.run_duty(|duties, worker| duties.handle_reply(worker, *reply)).flatten()
-        else {
-            return Ok(());
-        };
+    pub(super) fn handle_exchange_result(
+        &mut self,
+        exchange: Exchange,
+        result: Result<Output, Error>,
+    ) -> StorageResult<()> {
+        self.control.exchanges.finish_operation(exchange, result.is_err());
+        let result =
+            result.map(|output| if let Output::Reply(reply) = output { *reply } else { Reply::Done });
+        let directives = self.run_duty(|duties, worker| duties.handle_result(worker, exchange, result.ok()));
+        let Some(mut directives) = directives.transpose()?.flatten() else { return Ok(()) };
         self.apply_directives(&mut directives);
-        let reconfigurations = std::mem::take(&mut directives.reconfigurations);
-        self.run_routed_duty(|duties, worker| duties.apply_directives(worker, directives))?;
-        for (shard_id, reconfiguration) in reconfigurations {
+        for (shard_id, reconfiguration) in directives.reconfigurations {
             let body = RequestBody::Shard(shard_id, ShardRequest::Reconfigure(reconfiguration));
             let request = Request { id: 0, timeout_ms: REPORT_INTERVAL.as_millis() as u32, body };
             self.handle_request(ConnectionId::LOCAL, request, 0, self.context.now.monotonic)?;

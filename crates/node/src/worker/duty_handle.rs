@@ -15,7 +15,7 @@ use crate::checkpoint::LogProgress;
 use crate::duties::NodeDuties;
 use crate::effect::JobResult;
 use crate::shard::Shard;
-use crate::{CoreSpeedEstimator, Effect, Job};
+use crate::{CoreSpeedEstimator, Effect, Exchange, Job};
 
 pub(crate) struct WorkerHandle<'a> {
     pub node: &'a Arc<NodeContext>,
@@ -23,7 +23,7 @@ pub(crate) struct WorkerHandle<'a> {
     pub effect_buffer: &'a mut EffectBuffer,
     pub log: &'a LogProgress,
     pub protection: &'a RollbackProtection,
-    control: &'a ControlLink,
+    control: &'a mut ControlLink,
     shards: &'a FxHashMap<ShardId, Shard>,
 }
 
@@ -41,9 +41,14 @@ impl WorkerHandle<'_> {
         self.shards.get(&shard_id).map(|shard| shard.replica.get_descriptor())
     }
 
-    /// The reply goes to [`NodeDuties::handle_reply`].
-    pub fn run_operation(&mut self, operation: Operation) {
-        self.effect_buffer.effects.push(Effect::RunOperation(operation));
+    pub fn can_start_exchange(&self, exchange: Exchange) -> bool {
+        self.control.exchanges.can_start(self.context.now.monotonic, exchange)
+    }
+
+    /// The result goes to [`NodeDuties::handle_result`].
+    pub fn run_exchange(&mut self, exchange: Exchange, operation: Operation) {
+        let effect = self.control.exchanges.start_operation(self.context.now.monotonic, exchange, operation);
+        self.effect_buffer.effects.push(effect);
     }
 
     /// Runs `function` on the background pool. An error stops the node.

@@ -200,7 +200,7 @@ impl Worker {
             Input::Child(child) => self.start_child(*child)?,
             Input::Migration(migrating) => self.receive_shard(*migrating)?,
             Input::Report(message) => self.handle_report_message(*message),
-            Input::OperationResult(result) => self.handle_operation_result(result)?,
+            Input::ExchangeResult(exchange, result) => self.handle_exchange_result(exchange, result)?,
         }
         Ok(())
     }

@@ -79,6 +79,13 @@ impl Rebuild {
         }
     }
 
+    /// States that no map below `version` is current, because it may lack changes that later ones have replaced.
+    pub fn raise_confirmed_version(&self, version: u64) {
+        if let Some(Progress { confirmed_version: Some(confirmed), .. }) = &mut *self.lock_progress() {
+            *confirmed = version.max(*confirmed);
+        }
+    }
+
     /// Whether the disk holds abandoned data that the rebuild still needs.
     pub fn keeps_abandoned_data(&self) -> bool {
         self.abandonment_map.is_some()

@@ -119,6 +119,12 @@ impl Worker {
             RequestBody::ExchangeRegistry(registry) => {
                 self.run_routed_duty(|duties, worker| duties.discovery.exchange_registry(worker, registry))
             }
+            RequestBody::SyncMap(sync) => self
+                .run_routed_duty(|duties, worker| duties.map.answer_sync(worker, &sync))
+                .map(|changes| Reply::MapChanges(Box::new(changes))),
+            RequestBody::GetDigests => {
+                Ok(self.run_routed_duty(|duties, worker| duties.build_digests(worker)))
+            }
             RequestBody::Retired => {
                 Err(Rejection::InvalidArgument(zonemeta_protocol::Error::from_retired_request().message))
             }

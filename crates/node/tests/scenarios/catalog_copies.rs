@@ -1,16 +1,16 @@
 //! The nodes' copies of the bucket catalog, while the controller is silent.
 
-use zonemeta_node::Input;
+use zonemeta_node::Exchange;
 use zonemeta_protocol::{
     CatalogBounds, CatalogChanges, CatalogEntry, CatalogQuery, CatalogSync, ControlRequest, ControlResponse,
-    NodeId, Operation, Output, Rejection, Reply, RequestBody, ShardId, ShardRequest,
+    NodeId, Operation, Rejection, Reply, RequestBody, ShardId, ShardRequest,
 };
 
 use crate::harness::*;
 
 /// Delivers `reply` as the node's own client would.
 fn deliver_reply(cluster: &mut Cluster, node_id: NodeId, reply: Reply) {
-    cluster[node_id].send_input(0, Input::OperationResult(Ok(Output::Reply(Box::new(reply)))));
+    cluster.finish_exchange(node_id, Exchange::CatalogSync { relay_id: None, is_large: false }, Some(reply));
 }
 
 fn start_with_cached_bucket() -> (Cluster, CatalogEntry) {
@@ -49,16 +49,10 @@ fn keep_catalog_across_power_loss_of_all_nodes() {
 fn copy_catalog_from_another_node_after_wipe() {
     let ((mut cluster, entry), wiped_id) = (start_with_cached_bucket(), NODE_IDS[2]);
     cluster[wiped_id].wipe_disk();
-    cluster[wiped_id].operations.clear();
+    cluster[wiped_id].conditions.are_exchanges_held = true;
     cluster.run_for(3 * SECOND);
     assert_eq!(get_cached_entry(&mut cluster, wiped_id), None);
-    for operation in std::mem::take(&mut cluster[wiped_id].operations) {
-        if let Operation::CallNode { node_id, body } = operation {
-            let reply = cluster.call_worker(node_id, *body).unwrap();
-            deliver_reply(&mut cluster, wiped_id, reply);
-        }
-    }
-    cluster.run_for(2 * SECOND);
+    cluster.run_node_calls(2 * SECOND);
     cluster[wiped_id].cycle_power();
     cluster.run_for(SECOND);
     assert_eq!(get_cached_entry(&mut cluster, wiped_id), Some(entry));

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use zonemeta_protocol::{
-    ClusterId, ClusterMap, Directives, MapDelta, NodeId, NodeInfo, Operation, Rejection, Reply, RequestBody,
-    ShardId,
+    ClusterId, ClusterMap, Directives, MapDelta, NodeId, NodeInfo, Rejection, Reply, RequestBody, ShardId,
 };
 
 use crate::harness::*;
@@ -114,17 +113,8 @@ fn find_peers_after_map_corruption(corrupt_count: usize) -> bool {
             .unwrap();
     }
     node_ids.into_iter().for_each(|node_id| cluster[node_id].power_on());
-    for node_id in node_ids.into_iter().cycle().take(30) {
-        cluster[node_id].operations.clear();
-        cluster.run_for(2 * SECOND);
-        for operation in std::mem::take(&mut cluster[node_id].operations) {
-            if let Operation::CallNode { node_id, body } = operation
-                && node_ids.contains(&node_id)
-            {
-                _ = cluster.call_worker(node_id, *body);
-            }
-        }
-    }
+    node_ids.into_iter().for_each(|node_id| cluster[node_id].conditions.are_exchanges_held = true);
+    cluster.run_node_calls(60 * SECOND);
     node_ids.iter().all(|&node_id| {
         let map = cluster[node_id].get_node().unwrap().map.get_map();
         node_ids.iter().all(|&peer_id| map.find_node(peer_id).is_some())

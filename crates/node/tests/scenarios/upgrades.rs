@@ -34,7 +34,7 @@ fn log_no_entry_of_a_newer_version_before_storing_that_version() {
     let directives = Directives { cluster_version: WIRE_VERSION, ..Directives::default() };
     let response = ControlResponse::Placement(PlacementResponse::Directives(directives));
     let output = Output::Reply(Box::new(Reply::Control(Box::new(response))));
-    cluster[leader].push_input(Input::OperationResult(Ok(output)));
+    cluster[leader].push_input(Input::ExchangeResult(zonemeta_node::Exchange::LoadReport, Ok(output)));
     cluster.wait_until("the leader has the version", |cluster| get_version(cluster, leader) == WIRE_VERSION);
     cluster.put_value(SHARD, "key", 2);
     cluster.run_for(SECOND / 5);

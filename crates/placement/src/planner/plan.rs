@@ -1,12 +1,18 @@
-//! The plan under construction, and its limits: one change per shard, changes per round, copies per node.
+//! The plan under construction, and its limits: one change per shard, changes and bytes per round, copies per node.
 
 use zonemeta_protocol::{ChangeReason, PlannedAction, PlannedChange, ShardChange};
 
 use super::cluster::{Cluster, Shard};
 
+/// Every node receives the descriptors that a plan changes, so a plan ends when they have this size.
+const MAX_DESCRIPTOR_BYTES: usize = 256 << 10;
+/// The size of a descriptor in a delta, apart from its range.
+const DESCRIPTOR_OVERHEAD_BYTES: usize = 128;
+
 pub struct Plan<'a> {
     cluster: &'a Cluster<'a>,
     changes: Vec<PlannedChange>,
+    descriptor_bytes: usize,
     /// By shard: whether it has a change, or a descriptor that is not known yet.
     is_closed: Vec<bool>,
     /// Copies in progress or planned, by node.
@@ -19,6 +25,7 @@ impl<'a> Plan<'a> {
         let mut plan = Plan {
             cluster,
             changes: Vec::new(),
+            descriptor_bytes: 0,
             is_closed: cluster.shards.iter().map(|shard| shard.descriptor.generation == 0).collect(),
             send_counts: vec![0; cluster.nodes.len()],
             receive_counts: vec![0; cluster.nodes.len()],
@@ -44,7 +51,9 @@ impl<'a> Plan<'a> {
     }
 
     pub fn get_remaining_count(&self) -> usize {
-        self.cluster.settings.max_changes_per_round - self.changes.len()
+        let fitting_count =
+            MAX_DESCRIPTOR_BYTES.saturating_sub(self.descriptor_bytes) / DESCRIPTOR_OVERHEAD_BYTES;
+        fitting_count.min(self.cluster.settings.max_changes_per_round - self.changes.len())
     }
 
     pub fn can_change(&self, shard_index: usize) -> bool {
@@ -72,6 +81,9 @@ impl<'a> Plan<'a> {
         if self.can_change(shard_index) {
             self.is_closed[shard_index] = true;
             let descriptor = self.cluster.shards[shard_index].descriptor;
+            let descriptor_count = if matches!(action, PlannedAction::Split(_)) { 2 } else { 1 };
+            let range_bytes = descriptor.range.start.0.len() + descriptor.range.end.0.len();
+            self.descriptor_bytes += descriptor_count * (range_bytes + DESCRIPTOR_OVERHEAD_BYTES);
             let (shard_id, generation) = (descriptor.id, descriptor.generation);
             self.changes.push(PlannedChange { shard_id, generation, action, reason });
         }

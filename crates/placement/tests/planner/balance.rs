@@ -266,3 +266,18 @@ fn respect_the_cap_on_changes() {
     model.run_until_still(200);
     assert!(model.measure_balance().work_ratio <= 1.15);
 }
+
+#[test]
+fn limit_the_size_of_the_descriptors_that_a_plan_changes() {
+    let mut model = Model::new([20; 3], 16, 0);
+    model.set_modes(&model.list_zone(0), NodeMode::Drained);
+    model.measure_loads();
+    assert!(plan_changes(&model.input).len() > 300);
+    for shard in &mut std::sync::Arc::make_mut(&mut model.input.map).shards {
+        for boundary in [&mut shard.range.start, &mut shard.range.end] {
+            *boundary = Position([&boundary.0[..], &[0; 1000]].concat().into());
+        }
+    }
+    let change_count = plan_changes(&model.input).len();
+    assert!((100..130).contains(&change_count), "change_count is {change_count}");
+}

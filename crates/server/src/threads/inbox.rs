@@ -206,11 +206,12 @@ mod tests {
     #[test]
     fn deliver_the_view_before_completions() {
         let inbox = Inbox::new().unwrap();
-        inbox.push_completions([Input::OperationResult(Ok(Output::Done))]);
+        inbox
+            .push_completions([Input::ExchangeResult(zonemeta_node::Exchange::LoadReport, Ok(Output::Done))]);
         inbox.publish_view(Arc::default(), false);
         let mut inputs = Vec::new();
         inbox.take_inputs(&mut inputs);
-        assert!(matches!(inputs[..], [Input::Liveness(_), Input::OperationResult(_)]));
+        assert!(matches!(inputs[..], [Input::Liveness(_), Input::ExchangeResult(..)]));
     }
 
     #[test]

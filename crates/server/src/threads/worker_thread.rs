@@ -7,8 +7,8 @@ use crossbeam_channel::Sender;
 use tokio::runtime::Handle;
 use zonemeta_client::{Client, Options};
 use zonemeta_liveness::WorkerReport;
-use zonemeta_node::{Effect, Input, Worker};
-use zonemeta_protocol::{ControlRequest, MonotonicTime, Now, Operation, PlacementRequest, ShardRequest};
+use zonemeta_node::{Effect, Exchange, Input, Worker};
+use zonemeta_protocol::{MonotonicTime, Now, Operation};
 use zonemeta_storage::{Engine, StorageResult};
 use zonemeta_transport::{read_clocks, read_monotonic_clock};
 
@@ -133,7 +133,10 @@ impl WorkerDriver {
             Effect::Forward { worker_index, input } => {
                 services.host.inboxes[worker_index].push_completions([input])
             }
-            Effect::RunOperation(operation) => self.run_operation(operation),
+            Effect::RunOperation(operation) => self.run_operation(operation, Options::default(), None),
+            Effect::RunExchange { exchange, operation, timeout } => {
+                self.run_operation(operation, Options::with_timeout(timeout), Some(exchange))
+            }
             Effect::Report(mut report) => {
                 self.update_scheduler(&mut report);
                 // The queue is full only while the liveness thread is stalled; later reports supersede this one.
@@ -165,23 +168,15 @@ impl WorkerDriver {
         });
     }
 
-    fn run_operation(&self, operation: Operation) {
+    /// The worker gets the result only of an `exchange`.
+    fn run_operation(&self, operation: Operation, options: Options, exchange: Option<Exchange>) {
         let (host, client, worker_index) =
             (self.services.host.clone(), self.services.client.clone(), self.worker_index);
-        // The next report replaces a lost one. Retries from every node would keep a slow controller overloaded.
-        let options = match is_load_report(&operation) {
-            true => Options { max_attempts: 1, ..Options::default() },
-            false => Options::default(),
-        };
         self.services.handshakes.spawn(async move {
             let result = client.execute(operation, options).await;
-            host.inboxes[worker_index].push_completions([Input::OperationResult(result)]);
+            if let Some(exchange) = exchange {
+                host.inboxes[worker_index].push_completions([Input::ExchangeResult(exchange, result)]);
+            }
         });
     }
-}
-
-fn is_load_report(operation: &Operation) -> bool {
-    let Operation::CallShard { request, .. } = operation else { return false };
-    let ShardRequest::Control(ControlRequest::Placement(request)) = &**request else { return false };
-    matches!(**request, PlacementRequest::Report(_) | PlacementRequest::ReportArbiters { .. })
 }

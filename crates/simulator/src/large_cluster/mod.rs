@@ -222,6 +222,9 @@ impl LargeCluster {
         let request = match &mut request.body {
             RequestBody::Shard(_, request) => request,
             RequestBody::Relay(_, request) => &mut **request,
+            RequestBody::SyncMap(sync) if self.is_map_update_withheld(sync.node_id) => {
+                return sync.after_version = u64::MAX;
+            }
             _ => return,
         };
         let ShardRequest::Control(ControlRequest::Placement(request)) = request else { return };
@@ -232,13 +235,17 @@ impl LargeCluster {
             load.read_rate *= self.traffic.report_factor;
             load.write_rate *= self.traffic.report_factor;
         }
-        // Each delta makes a node copy its map, so a node gets deltas in only one second of each interval.
         if let Some(node) = &mut report.node
-            && self.world.get_time() < self.maps_limited_until
-            && (self.world.get_time() + u64::from(report.node_id.0) * SECOND) % MAP_UPDATE_INTERVAL >= SECOND
+            && self.is_map_update_withheld(report.node_id)
         {
             node.map_version = u64::MAX;
         }
+    }
+
+    /// Each delta makes a node copy its map, so a node gets deltas in only one second of each interval.
+    fn is_map_update_withheld(&self, node_id: NodeId) -> bool {
+        self.world.get_time() < self.maps_limited_until
+            && (self.world.get_time() + u64::from(node_id.0) * SECOND) % MAP_UPDATE_INTERVAL >= SECOND
     }
 
     fn start_operations(&mut self, operations: impl IntoIterator<Item = Operation>) {

@@ -15,6 +15,7 @@ use zonemeta_protocol::{CatalogEntry, ControlRequest, MonotonicTime, NodeId, Ope
 
 pub(crate) use self::sync::HeldQuery;
 use self::sync::SyncState;
+use crate::Exchange;
 use crate::worker::{NodeContext, WorkerHandle};
 
 /// The whole catalog is written after a change, so this limits the writes to about 500 KB/s.
@@ -46,7 +47,7 @@ impl CatalogCopy {
     }
 
     /// Call with each measurement. Below half of the limit, an idle cluster sends nothing.
-    pub fn report_limit(&mut self, worker: &mut WorkerHandle) {
+    pub fn build_limit_report(&mut self, worker: &WorkerHandle) -> Option<ControlRequest> {
         let name_count = self.cache.get_name_count();
         let account = worker.node.settings.memory.get_account(MemoryClass::Catalog);
         let reservation = self.reservation.get_or_insert_with(|| account.reserve_bytes(0));
@@ -59,19 +60,21 @@ impl CatalogCopy {
                 "the bucket catalog exceeds its share of memory_mib; raise that"
             );
         }
-        if name_count >= max_name_count / 2 {
-            let (node_id, max_name_count) = (worker.context.node_id, max_name_count as u64);
-            let request = ControlRequest::ReportCatalogLimit { node_id, max_name_count };
-            worker.run_operation(request.into());
-        }
+        (name_count >= max_name_count / 2).then_some(ControlRequest::ReportCatalogLimit {
+            node_id: worker.context.node_id,
+            max_name_count: max_name_count as u64,
+        })
     }
 
+    /// While the controller is silent, requests the entries of `node_id` that are later than the copy's version.
     pub fn request_page(&mut self, worker: &mut WorkerHandle, node_id: NodeId) {
-        let body = Box::new(RequestBody::ListCachedBuckets {
-            start_after: self.peer_cursor.clone(),
-            after_version: 0,
-        });
-        worker.run_operation(Operation::CallNode { node_id, body });
+        if worker.is_controller_silent() && worker.can_start_exchange(Exchange::CatalogPage(node_id)) {
+            let body = Box::new(RequestBody::ListCachedBuckets {
+                start_after: self.peer_cursor.clone(),
+                after_version: self.cache.get_version(),
+            });
+            worker.run_exchange(Exchange::CatalogPage(node_id), Operation::CallNode { node_id, body });
+        }
     }
 
     pub fn handle_page(&mut self, entries: Vec<CatalogEntry>) {

@@ -12,17 +12,23 @@ use zonemeta_protocol::{
     CatalogBounds, CatalogChanges, CatalogEntry, CatalogQuery, CatalogSync, ClusterMap, ControlRequest,
     ControlResponse, Error, Feature, MonotonicTime, NodeId, Operation, Rejection, Reply, RequestBody,
 };
+use zonemeta_replication::compute_backoff;
 
 use super::CatalogCopy;
-use crate::ConnectionId;
 use crate::worker::WorkerHandle;
+use crate::{ConnectionId, Exchange};
 
-/// A worker cannot tell which of its operations has failed, so a sync without an answer is repeated after this long.
-const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 /// The interval of a node's syncs for each node that shares their destination. It limits the controller to 2,000 per second.
 const SYNC_INTERVAL_PER_NODE: Duration = Duration::from_micros(500);
-/// After a timeout, a node syncs with the controller itself for this long.
-const RELAY_BYPASS_TIME: Duration = Duration::from_secs(30);
+/// A node whose relay has failed returns to it after this long.
+const RELAY_FAILOVER_TIME: Duration = Duration::from_secs(30);
+/// After this many relays have failed, a node syncs with the controller itself.
+const MAX_RELAY_COUNT: usize = 3;
+/// A sync of more changes gets a longer timeout.
+const MAX_SMALL_CHANGE_COUNT: u64 = 16;
+/// The delay after a failure doubles between these. Queries wait meanwhile.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The client then asks another node, because this one may be cut off from the controller.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(750);
 const MAX_HELD_QUERY_COUNT: usize = 16_384;
@@ -48,8 +54,10 @@ pub(super) struct SyncState {
     is_outstanding: bool,
     /// When the sync after `last_number` may start, once that is answered.
     next_sync_at: MonotonicTime,
-    timeout_at: MonotonicTime,
-    relay_bypassed_until: MonotonicTime,
+    failure_count: u32,
+    /// The relays that have failed, which are the last nodes of the group, and when the node returns to them.
+    failed_relay_count: usize,
+    failover_until: MonotonicTime,
     /// The latest sync that has returned a last page, and its result.
     completed_number: u64,
     bounds: CatalogBounds,
@@ -62,12 +70,13 @@ impl SyncState {
 }
 
 /// Returns the relay of `node_id`, and the size of a group. A relay never has a lower ID, so different maps cause no cycle.
-fn find_relay(map: &ClusterMap, node_id: NodeId) -> Option<(NodeId, usize)> {
+fn find_relay(map: &ClusterMap, node_id: NodeId, failed_count: usize) -> Option<(NodeId, usize)> {
     let zone = &map.find_node(node_id)?.zone;
     let zone_ids = Vec::from_iter(map.nodes.iter().filter(|node| node.zone == *zone).map(|node| node.id));
     let group_size = (zone_ids.len() + 1).isqrt();
     let group = zone_ids.chunks(group_size).find(|group| group.contains(&node_id))?;
-    Some((*group.last()?, group_size))
+    let relay_id = group.iter().rev().take(MAX_RELAY_COUNT).nth(failed_count)?;
+    Some((node_id.max(*relay_id), group_size))
 }
 
 fn validate_query(query: &CatalogQuery, cluster_version: u32) -> Result<(), Error> {
@@ -123,16 +132,31 @@ impl CatalogCopy {
 
     /// Call at each tick.
     pub fn reject_expired_queries(&mut self, worker: &mut WorkerHandle) {
-        let now = worker.context.now.monotonic;
+        let (now, is_silent) = (worker.context.now.monotonic, worker.is_controller_silent());
+        let bounds = CatalogBounds { version: self.cache.get_version(), ..self.sync.bounds };
         self.sync.queries.retain(|(_, held)| {
             let is_expired = now - held.received_at >= held.timeout.min(MAX_HOLD_TIME);
             if is_expired {
+                let result = match held.query {
+                    // A relay that is only slow passes on what it has, so that its group does not leave it.
+                    CatalogQuery::Sync(_)
+                        if !is_silent && worker.effect_buffer.has_worker_reply_capacity() =>
+                    {
+                        let mut response = self.cache.answer_query(&held.query, bounds);
+                        if let ControlResponse::Changes(changes) = &mut response {
+                            changes.is_last_page = false;
+                        }
+                        Ok(Reply::Control(Box::new(response)))
+                    }
+                    _ => Err(QUERY_REJECTION),
+                };
+                let size_bytes = result.as_ref().map_or(0, Reply::estimate_read_bytes);
                 worker.effect_buffer.send_held_response(
                     held.connection,
                     held.request_id,
                     held.received_at,
-                    0,
-                    Err(QUERY_REJECTION),
+                    size_bytes,
+                    result,
                 );
             }
             !is_expired
@@ -158,56 +182,90 @@ impl CatalogCopy {
         let sync = &self.sync;
         let is_needed = sync.queries.back().is_some_and(|(number, _)| *number >= sync.completed_number)
             || sync.announced_version > self.cache.get_version();
-        is_needed.then_some(if sync.is_outstanding { sync.timeout_at } else { sync.next_sync_at })
+        (is_needed && !sync.is_outstanding).then_some(sync.next_sync_at)
     }
 
     fn start_sync(&mut self, worker: &mut WorkerHandle) {
         let (now, node_id) = (worker.context.now.monotonic, worker.context.node_id);
         let sync = &mut self.sync;
-        if std::mem::replace(&mut sync.is_outstanding, true) {
-            // Until a report is answered, only queries repeat the sync.
-            (sync.relay_bypassed_until, sync.announced_version) = (now + RELAY_BYPASS_TIME, 0);
+        if now >= sync.failover_until {
+            sync.failed_relay_count = 0;
         }
-        let relay = find_relay(&worker.context.map, node_id)
-            .filter(|&(id, _)| id == node_id || now >= sync.relay_bypassed_until);
+        let relay = find_relay(&worker.context.map, node_id, sync.failed_relay_count);
         let (relay_id, group_size) = relay.unwrap_or((node_id, 1));
-        sync.last_number += 1;
-        sync.timeout_at = now + SYNC_TIMEOUT;
+        (sync.last_number, sync.is_outstanding) = (sync.last_number + 1, true);
         sync.next_sync_at =
             now + SYNC_INTERVAL_PER_NODE * (worker.context.map.nodes.len() / group_size) as u32;
         let request = CatalogSync { number: sync.last_number, after_version: self.cache.get_version() };
-        let operation = if !Feature::CatalogQueries.is_enabled(worker.context.cluster_version) {
-            ControlRequest::ListChanges { after_version: request.after_version }.into()
+        let (relay_id, operation) = if !Feature::CatalogQueries.is_enabled(worker.context.cluster_version) {
+            (None, ControlRequest::ListChanges { after_version: request.after_version }.into())
         } else if relay_id == node_id {
-            ControlRequest::SyncCatalog(request).into()
+            (None, ControlRequest::SyncCatalog(request).into())
         } else {
             let body = Box::new(RequestBody::QueryCatalog(CatalogQuery::Sync(request)));
-            Operation::CallNode { node_id: relay_id, body }
+            (Some(relay_id), Operation::CallNode { node_id: relay_id, body })
         };
-        worker.run_operation(operation);
+        let is_large = sync.announced_version > request.after_version.saturating_add(MAX_SMALL_CHANGE_COUNT);
+        worker.run_exchange(Exchange::CatalogSync { relay_id, is_large }, operation);
+    }
+
+    /// Takes the result of [`Exchange::CatalogSync`]. `reply` is `None` after a failure.
+    pub fn handle_sync_result(
+        &mut self,
+        worker: &WorkerHandle,
+        relay_id: Option<NodeId>,
+        reply: Option<Reply>,
+    ) {
+        let is_answered = match reply {
+            Some(Reply::Control(response)) => match *response {
+                ControlResponse::Entries(changes) => {
+                    self.handle_changes(changes);
+                    true
+                }
+                ControlResponse::Changes(changes) => self.finish_sync(changes),
+                _ => false,
+            },
+            _ => false,
+        };
+        let (now, sync) = (worker.context.now.monotonic, &mut self.sync);
+        sync.is_outstanding = false;
+        if is_answered {
+            sync.failure_count = 0;
+            return;
+        }
+        sync.failure_count = sync.failure_count.saturating_add(1);
+        let delay = compute_backoff(MIN_RETRY_INTERVAL, sync.failure_count).min(MAX_RETRY_INTERVAL);
+        sync.next_sync_at = sync.next_sync_at.max(now + delay);
+        if worker.is_controller_silent() {
+            // No other relay would do better. Until a report is answered, only queries repeat the sync.
+            sync.announced_version = 0;
+        } else if relay_id.is_some() {
+            (sync.failed_relay_count, sync.failover_until) =
+                (sync.failed_relay_count + 1, now + RELAY_FAILOVER_TIME);
+        }
     }
 
     /// Takes the answer to `ListChanges`.
-    pub fn handle_changes(&mut self, changes: Vec<CatalogEntry>) {
-        self.sync.is_outstanding = false;
+    fn handle_changes(&mut self, changes: Vec<CatalogEntry>) {
         // The controller's version can be above that of its last entry.
         self.sync.announced_version = if changes.is_empty() { 0 } else { u64::MAX };
         self.has_unstored_changes |= !changes.is_empty();
         self.cache.apply_changes(changes);
     }
 
-    pub fn finish_sync(&mut self, changes: CatalogChanges) {
+    /// Returns false for the answer of a superseded controller.
+    fn finish_sync(&mut self, changes: CatalogChanges) -> bool {
         let CatalogChanges { request, bounds, is_last_page, .. } = changes;
-        // Only a controller that a recovery has superseded can be behind a copy.
+        // Only a controller that a recovery has superseded can be behind a copy, or a relay that is catching up.
         if bounds.version < request.after_version {
-            return;
+            return !is_last_page;
         }
-        self.sync.is_outstanding &= request.number != self.sync.last_number;
         self.sync.announced_version = self.sync.announced_version.max(bounds.version);
         self.has_unstored_changes |= self.cache.apply_sync(changes);
         if is_last_page && request.number > self.sync.completed_number {
             (self.sync.completed_number, self.sync.bounds) = (request.number, bounds);
         }
+        true
     }
 
     /// Leaves the queries beyond the reply budget of this round to the next.

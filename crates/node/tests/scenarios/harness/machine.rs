@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zonemeta_node::{
-    BootMarker, Effect, Input, JOIN_INTERVAL, Job, Joiner, Node, NodeSettings, Opened, PeerFrame, Worker,
-    open_node,
+    BootMarker, Effect, Exchange, Input, JOIN_INTERVAL, Job, Joiner, Node, NodeSettings, Opened, PeerFrame,
+    Worker, open_node,
 };
 use zonemeta_protocol::{
-    BootstrapRequest, DiskId, MonotonicTime, Now, ReplicaStatus, Response, SigningKey, codec,
+    BootstrapRequest, DiskId, MonotonicTime, Now, Output, ReplicaStatus, Response, SigningKey, codec,
 };
 use zonemeta_storage::memory::MemoryFileSystem;
 use zonemeta_storage::{Engine, IoScheduler, StorageError, StorageResult};
@@ -36,6 +36,8 @@ pub struct Conditions {
     pub are_reads_from_device: bool,
     pub background_latency: Duration,
     pub wall_offset_ms: i64,
+    /// Whether exchanges wait for a result from the scenario. Otherwise all but catalog syncs end without a reply.
+    pub are_exchanges_held: bool,
 }
 
 enum LogCommand {
@@ -79,6 +81,8 @@ pub struct Machine {
     pub log_records: Vec<Bytes>,
     /// For the node's own client. None is executed.
     pub operations: Vec<zonemeta_protocol::Operation>,
+    /// Those of `operations` that wait for a result.
+    pub held_exchanges: Vec<(Exchange, zonemeta_protocol::Operation)>,
     /// The worker index of every release of the log.
     pub log_releases: Vec<usize>,
     /// The total time for which the clocks were stopped.
@@ -103,6 +107,7 @@ impl Machine {
             are_reads_from_device: false,
             background_latency: STEP,
             wall_offset_ms: 0,
+            are_exchanges_held: false,
         };
         Machine {
             settings,
@@ -113,6 +118,7 @@ impl Machine {
             exit_error: None,
             log_records: Vec::new(),
             operations: Vec::new(),
+            held_exchanges: Vec::new(),
             log_releases: Vec::new(),
             stopped_time: Duration::ZERO,
             signing_key: None,
@@ -334,6 +340,15 @@ impl Machine {
                 }
                 // These machines have no client, so their catalog caches stay empty.
                 Effect::RunOperation(operation) => self.operations.push(operation),
+                Effect::RunExchange { exchange, operation, .. } => {
+                    if self.conditions.are_exchanges_held || matches!(exchange, Exchange::CatalogSync { .. })
+                    {
+                        self.held_exchanges.push((exchange, operation.clone()));
+                    } else {
+                        member.inputs.push((worker_index, Input::ExchangeResult(exchange, Ok(Output::Done))));
+                    }
+                    self.operations.push(operation)
+                }
             }
         }
         Ok(())

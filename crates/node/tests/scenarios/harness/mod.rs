@@ -4,6 +4,7 @@
 //! been served in a later term, that no term has two leaders, and that no request is answered twice.
 
 mod disk;
+mod exchanges;
 mod machine;
 mod network;
 mod reconfiguration;

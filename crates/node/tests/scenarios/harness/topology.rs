@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use zonemeta_node::{ConnectionId, Input, NodeSettings};
+use zonemeta_node::{ConnectionId, Exchange, Input, NodeSettings};
 use zonemeta_protocol::{
     BucketId, BucketIdSet, CatalogSummary, ControlRequest, ControlResponse, Decommissions, Directives,
     MapDelta, NodeId, NodeInfo, Operation, Output, PlacementRequest, PlacementResponse, Reconciliation,
@@ -36,7 +36,7 @@ impl Cluster {
     fn send_placement_response(&mut self, node_id: NodeId, response: PlacementResponse) {
         let response = ControlResponse::Placement(response);
         let output = Output::Reply(Box::new(Reply::Control(Box::new(response))));
-        self[node_id].send_input(0, Input::OperationResult(Ok(output)));
+        self[node_id].send_input(0, Input::ExchangeResult(Exchange::LoadReport, Ok(output)));
     }
 
     /// Announces that the nodes are leaving. As soon as the latest report of no other running node names one as an
