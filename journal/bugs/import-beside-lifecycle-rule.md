@@ -8,6 +8,8 @@
 
 **Fix.** Both leave a tombstone with the version and the time of what has expired. With versioning, the import of a newer version first removes the rule's marker, which its UUID identifies. No format changes.
 
+The same test noted that a version deleted before versioning could return as a noncurrent one. The tombstone now refuses that import too.
+
 **Cost.** Repeating the import of an expired record is refused at once if its bytes are garbage, where it used to be skipped for one outcome retention. `restore_deleted` still ignores these tombstones.
 
 **Tests.** [`rules.rs`](../../crates/objects/tests/imports/rules.rs).

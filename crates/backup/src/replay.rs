@@ -157,7 +157,8 @@ impl KeyHistory {
 
     /// Updates the locations of the put. A later version can share some of the restored one's.
     fn follow_relocation(&mut self, previous: &Record, relocated: &Record) {
-        let Some(record) = find_current_record(&self.restored) else { return };
+        let record = find_current_record(&self.restored).filter(|record| record.version <= relocated.version);
+        let Some(record) = record else { return };
         let locations = self.relocated_locations.as_ref().unwrap_or(&record.content.locations);
         let mapped = match record.version == relocated.version {
             true => Some(relocated.content.locations.clone()),

@@ -283,3 +283,11 @@ fn merge_the_overlapping_periods_in_which_a_clock_was_ahead() {
     let manifest: Manifest = decode_document("manifest", &encode_document(&manifest)).unwrap();
     assert_eq!(manifest.clock_leads, [Timestamp(50)..Timestamp(60), Timestamp(10)..Timestamp(30)]);
 }
+
+#[test]
+fn leave_a_key_whose_older_version_was_relocated_away_from_shared_locations() {
+    let scanned = [2, 1].map(|version| build_record(version, version, 5, 100).pack_bytes());
+    let later = [build_change(10, ChangeType::Relocate, None, build_record(1, 3, 5, 200))];
+    let history = KeyHistory::replay_changes(&scanned, &[], &later).unwrap();
+    assert_eq!(history.plan_undo(&UndoOptions::default()), Undo::Unchanged);
+}

@@ -41,7 +41,7 @@ impl Removals {
             ExtentSet::from_iter(&Vec::from_iter(record.content.locations.iter().map(compute_fingerprint)))
         });
         let shares_bytes = |fingerprint: &Location| extents.overlaps_location(fingerprint);
-        let is_newer = |version, time| is_absent && (version >= record.version || time >= record.modified_at);
+        let is_newer = |version, time| version >= record.version || time >= record.modified_at;
         let (mut removals, mut has_delete_tombstone) = (Removals::default(), false);
         visit_tombstones(reader, position, |tombstone| {
             has_delete_tombstone |= !matches!(tombstone, ImportTombstone::Garbage { .. });
@@ -144,9 +144,13 @@ impl ObjectMachine {
             (None, Some(row)) if is_latest => is_superseded(row, record),
             (None, Some(_)) => write.is_versioned,
         };
+        // A delete without versioning or an expiry has removed this version, so it must not return as a noncurrent one either.
+        let is_deleted = existing.is_none() && !is_latest && related.removals.newer_delete_at.is_some();
         if !is_accepted {
             return Ok(self.record_failure(evaluation, WriteFailure::NotImported));
-        } else if !import.restore_deleted && self.may_be_removed(evaluation, &related.removals, import) {
+        } else if !import.restore_deleted
+            && (is_deleted || self.may_be_removed(evaluation, &related.removals, import))
+        {
             return Ok(self.record_failure(evaluation, WriteFailure::MayBeCollected));
         }
 

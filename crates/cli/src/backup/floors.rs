@@ -131,11 +131,21 @@ impl ImportFloors {
     /// Whether [`ImportFloors::prepare_revision`] must precede the import of `revision`. One wrong number in a file
     /// without a header must not use up the cluster's epochs, so the shard refuses it.
     pub fn needs_later_epoch(&self, revision: u64) -> bool {
-        revision > self.accepted_floor && self.has_header
+        self.compute_revision_floor(revision) > self.accepted_floor && self.has_header
     }
 
     pub async fn prepare_revision(&mut self, revision: u64) -> Result<()> {
-        self.accept_floor("revision", revision).await
+        self.accept_floor("revision", self.compute_revision_floor(revision)).await
+    }
+
+    /// An export of 0.3.0 names no source, and its `version_floor` ignores the epoch. Only its revisions show that.
+    fn compute_revision_floor(&self, revision: u64) -> u64 {
+        if self.source.is_some() || !self.is_assumption_accepted {
+            return revision;
+        }
+        let assumed_epoch =
+            RecoveryEpoch(RecoveryEpoch::from_version(revision).0.saturating_add(ASSUMED_EPOCH_COUNT));
+        assumed_epoch.get_versions().end() + 1
     }
 
     /// Returns the latest epoch that the source can have reached by now, unless `file_floor` covers it.

@@ -160,3 +160,33 @@ fn record_the_epoch_for_a_floor_that_only_the_recovered_controller_knows() {
     let inventory = fs::read_to_string(cluster.get_directory().join("inventory.toml")).unwrap();
     assert!(inventory.contains(&format!("epoch = {}\n", version >> 45)), "version is {version}: {inventory}");
 }
+
+/// Imports what 0.3.0 exports from a cluster in a later epoch, and returns a new version.
+fn import_export_of_previous_release(exported_version: u64) -> u64 {
+    let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let time = "2027-01-01T00:00:00Z";
+    let lines = [
+        json!({"header": {"format_version": 2, "started_at": time, "buckets": []}}),
+        json!({"bucket": {"name": "albums", "version_floor": 1u64 << 45}}),
+        json!({"object": {
+            "bucket": "albums", "key": "kept", "version": exported_version, "modified_at": time, "size": 0, "checksum": "", "locations": [],
+        }}),
+        json!({"end": {"object_count": 1}}),
+    ];
+    let path = directory.path().join("export.jsonl");
+    fs::write(&path, lines.map(|line| format!("{line}\n")).concat()).unwrap();
+    run_line(&cluster, &format!("import {} --assume-bytes-exist --without-source-inventory", path.display()))
+        .expect_success();
+    delete_key(&cluster)
+}
+
+#[test]
+fn exceed_the_epoch_of_the_revisions_in_an_export_without_a_source() {
+    assert!(import_export_of_previous_release((20 << 45) + 1) > 28 << 45);
+}
+
+#[test]
+#[should_panic(expected = "the source has had higher versions")]
+fn known_issue_repeat_versions_after_an_export_that_shows_no_epoch() {
+    assert!(import_export_of_previous_release(1) > 21 << 45, "the source has had higher versions");
+}

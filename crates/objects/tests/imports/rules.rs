@@ -68,3 +68,17 @@ fn skip_a_version_below_a_marker_that_a_rule_has_removed() {
     assert_eq!(import_version(&mut shard, 1, 50, false), None);
     assert_eq!(import_version(&mut shard, 3, 35, false), Some(3));
 }
+
+#[test]
+fn refuse_a_noncurrent_version_that_was_deleted_before_versioning() {
+    let mut shard =
+        start_shard(false, LifecycleRule { abort_uploads_after_s: Some(1), ..LifecycleRule::default() });
+    let uuid = shard.generate_uuid();
+    get_version(shard.execute_request(build_delete(KEY, uuid)));
+    let settings = BucketSettings { generation: 2, versioning: true, ..Default::default() };
+    let command = BucketCommand::MergeDescriptor(settings.into());
+    shard.submit_request(BucketRequest { position: Position::from_slot(0), layout: LAYOUT, command }.into());
+    let (_, version) = shard.put_object(KEY, &[]);
+    assert_eq!(import_version(&mut shard, 1, 1, false), Some(version));
+    assert_eq!(shard.list_rows(zonemeta_objects::rows::VERSION_FAMILY).len(), 0);
+}

@@ -117,8 +117,16 @@ impl RestoreJob<'_> {
     /// A recovery of the controller gives every shard a gap, so with them, no bucket has lost its keys without a change.
     async fn check_source_feed(&self) -> Result<bool> {
         let (arguments, end_time) = (self.arguments, self.reader.interval.end);
-        let reads = stream::iter(self.reader.get_scanned_partitions()).map(async |partition| {
-            self.read_source_changes(partition, &mut FeedProgress::from_time(end_time)).await.map(drop)
+        let from_end = self
+            .reader
+            .get_scanned_partitions()
+            .iter()
+            .map(|partition| (partition, FeedProgress::from_time(end_time)));
+        // Only a cursor shows a recovery whose time precedes `end_time`, as it does after a clock was ahead.
+        let from_cursor =
+            self.reader.get_last_partitions().iter().map(|partition| (partition, partition.feed.clone()));
+        let reads = stream::iter(from_end.chain(from_cursor)).map(async |(partition, mut feed)| {
+            self.read_source_changes(partition, &mut feed).await.map(drop)
         });
         let error = match reads.buffer_unordered(arguments.processes.concurrency).try_collect::<()>().await {
             Err(error) if get_error_code(&error) == Some(ErrorCode::CursorExpired) => error,

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use anyhow::Result;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{
-    BlockTable, BucketRecord, CATALOG_BLOCK, ChangeTimes, FileRecord, Interval, StoredChange,
+    BlockTable, BucketRecord, CATALOG_BLOCK, ChangeTimes, FeedProgress, FileRecord, Interval, StoredChange,
     decode_block_table, decompress_block, iter_entries,
 };
 use zonemeta_protocol::{Partition, PositionRange};
@@ -25,6 +25,7 @@ pub struct StoredPartition<'a> {
     block_index: u32,
     pub scan_files: &'a [FileRecord],
     change_files: &'a [FileRecord],
+    pub feed: &'a FeedProgress,
 }
 
 pub struct BackupReader<'a> {
@@ -65,6 +66,7 @@ impl<'a> BackupReader<'a> {
                         block_index,
                         scan_files,
                         change_files,
+                        feed: &manifest.feeds[block_index as usize],
                     });
                 }
             }
@@ -103,6 +105,13 @@ impl<'a> BackupReader<'a> {
     /// Returns the partitions of the interval's scan.
     pub fn get_scanned_partitions(&self) -> &[StoredPartition<'a>] {
         &self.partitions[..self.partitions.partition_point(|partition| partition.generation_index == 0)]
+    }
+
+    /// Returns the partitions of the interval's last generation.
+    pub fn get_last_partitions(&self) -> &[StoredPartition<'a>] {
+        let last_index = self.interval.generations.len() - 1;
+        &self.partitions
+            [self.partitions.partition_point(|partition| partition.generation_index < last_index)..]
     }
 
     /// Returns the entries of a scan file.

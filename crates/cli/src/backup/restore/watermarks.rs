@@ -83,8 +83,10 @@ impl Watermarks {
             let (mut range, mut watermarks) = (Partition::decode(&text)?.range, Vec::new());
             while range.start < range.end {
                 let (mut watermark, shard_end) = fetch_watermark(client, timeout, &range).await?;
-                // Unless the shard's clock is ahead, this shows a write between the start and the request.
-                if watermark.time.0 <= start_time.0 + start.get_elapsed_ms() + MAX_LAG_MS {
+                // If all three clocks agree, the writes between the start and the request count as later ones too.
+                if start_time == start.1
+                    && watermark.time.0 <= start_time.0 + start.get_elapsed_ms() + MAX_LAG_MS
+                {
                     watermark.time = watermark.time.min(start_time);
                 }
                 watermarks.push((std::mem::replace(&mut range.start, shard_end), watermark));
