@@ -49,11 +49,12 @@ fn export_cluster(cluster: &DevCluster) -> String {
     cluster.run_cli(&["export", "-", "--no-hold", "--timeout", "100s"]).expect_success()
 }
 
-/// Returns the values of the lines of one kind, such as `object`.
+/// Returns the values of the lines of one kind, such as `object`, without the field that only format 4 has.
 fn parse_export_lines(export: &str, kind: &str) -> Vec<Value> {
     export
         .lines()
-        .filter_map(|line| serde_json::from_str::<Value>(line).unwrap().get(kind).cloned())
+        .filter_map(|line| serde_json::from_str::<Value>(line).unwrap().get(kind)?.as_object().cloned())
+        .map(|fields| Value::from_iter(fields.into_iter().filter(|(name, _)| name != "relocated_bytes")))
         .collect()
 }
 
@@ -110,12 +111,7 @@ fn check_fixture(fixture: &Path) {
     }
     let migrated_objects = parse_export_lines(&export_cluster(&cluster), "object");
     upgrade_cluster(&cluster);
-    let mut upgraded_objects = parse_export_lines(&export_cluster(&cluster), "object");
-    // Only the format of the new cluster version has them.
-    upgraded_objects
-        .iter_mut()
-        .for_each(|object| _ = object.as_object_mut().unwrap().remove("relocated_bytes"));
-    assert!(upgraded_objects == migrated_objects);
+    assert!(parse_export_lines(&export_cluster(&cluster), "object") == migrated_objects);
     if objects.iter().all(is_in_the_past) {
         check_new_versions(&client, &migrated_objects);
     }
