@@ -58,6 +58,21 @@ def test_evacuate_volume(client):
     assert collect_entries(partitions, client.find_volume_references, [7001], sealed_at=sealed_at) == []
 
 
+def test_find_volume_references_in_every_bucket_of_a_name(client):
+    bucket, sealed_at, partition_lists = uuid.uuid4().hex, datetime.now(UTC) - timedelta(days=1), []
+    for stripe_count in [4, 1, 16]:
+        client.create_bucket(bucket, stripe_count=stripe_count)
+        partition_lists.append(client.list_partitions(bucket, max_count=4))
+        keys = [f"{stripe_count}/{index}" for index in range(20)]
+        put_objects(client, bucket, keys, 7002)
+        if stripe_count < 16:
+            client.batch_delete_objects(Delete(bucket, key) for key in keys)
+            client.delete_bucket(bucket)
+    for partitions in partition_lists:
+        references = collect_entries(partitions, client.find_volume_references, [7002], sealed_at=sealed_at)
+        assert sorted(entry.is_garbage for entry in references) == [False] * 20 + [True] * 40
+
+
 def test_filter_garbage_of_deleted_bucket(client):
     client.create_bucket(bucket := uuid.uuid4().hex, stripe_count=4)
     old_partitions = client.list_partitions(bucket, max_count=4)

@@ -1,22 +1,28 @@
 //! Reads one page of a partition's versions and parts.
+//!
+//! With `sealed_at`, the partition of a bucket covers all buckets of its name, in the order of their IDs.
 
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
-    BulkRow, BulkScanKind, Error, Output, PackedRecord, Record, RecordStamp, RowContent, ScanEntry, ScanItem,
-    ScanObjects, ScanPage, decode_key, split_relocated_bytes,
+    BucketLayout, BulkRow, BulkScanKind, Error, Output, PackedRecord, Record, RecordStamp, RowContent,
+    ScanEntry, ScanItem, ScanObjects, ScanPage, decode_key, split_relocated_bytes,
 };
 
 use super::bucket_names::BucketNames;
 use super::context::Context;
 use super::event::{Event, Step};
+use super::garbage::list_accessible_layouts;
 use super::partitions::PartitionCursor;
-use crate::errors::build_protocol_error;
+use crate::errors::{build_no_such_bucket, build_protocol_error};
+use crate::keys::Source;
 
 pub(crate) struct ObjectScanTask {
     request: Box<ScanObjects>,
     cursor: PartitionCursor,
     /// Not empty only while their buckets' names are requested.
     rows: Vec<BulkRow>,
+    /// The buckets that follow the cursor's.
+    later_layouts: std::vec::IntoIter<BucketLayout>,
 }
 
 fn decode_cursor(request: &ScanObjects) -> Result<PartitionCursor, Error> {
@@ -30,7 +36,7 @@ pub(crate) fn validate_scan_token(request: &ScanObjects) -> Result<(), Error> {
 impl ObjectScanTask {
     pub fn new(request: Box<ScanObjects>) -> Result<ObjectScanTask, Error> {
         let cursor = decode_cursor(&request)?;
-        Ok(ObjectScanTask { request, cursor, rows: Vec::new() })
+        Ok(ObjectScanTask { request, cursor, rows: Vec::new(), later_layouts: Default::default() })
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
@@ -48,6 +54,25 @@ impl ObjectScanTask {
                     names.request_missing_names(context, self.rows.iter().map(BulkRow::get_bucket_id))
                 }
             }
+            Event::Catalog { entry, .. } => {
+                self.later_layouts =
+                    list_accessible_layouts(context, &entry, self.cursor.bucket_id).into_iter();
+                match self.later_layouts.next() {
+                    Some(layout) => self.cursor.enter_bucket(layout),
+                    // The remaining buckets were purged since the previous page.
+                    None if self.request.continuation_token.is_some() => {
+                        return Ok(Some(Output::Scan(ScanPage::default())));
+                    }
+                    None => return Err(build_no_such_bucket(&entry.name)),
+                }
+                self.start_scan(context)
+            }
+            _ if let (Some(bucket), Some(_)) =
+                (&self.cursor.partition.bucket, self.request.filter.sealed_at) =>
+            {
+                context.read_catalog(&bucket.name, Source::Controller);
+                true
+            }
             _ => self.start_scan(context),
         };
         if is_waiting {
@@ -60,14 +85,25 @@ impl ObjectScanTask {
                     .ok_or_else(|| build_protocol_error("a row with a valid key and record")),
             )
         });
+        let entries = entries.collect::<Result<_, _>>()?;
+        self.skip_exhausted_buckets();
         Ok(Some(Output::Scan(ScanPage {
-            entries: entries.collect::<Result<_, _>>()?,
+            entries,
             scanned_count: self.cursor.scanned_count,
             next_continuation_token: self.cursor.encode_token(),
         })))
     }
 
+    fn skip_exhausted_buckets(&mut self) {
+        while self.cursor.is_exhausted()
+            && let Some(layout) = self.later_layouts.next()
+        {
+            self.cursor.enter_bucket(layout);
+        }
+    }
+
     fn start_scan(&mut self, context: &mut Context) -> bool {
+        self.skip_exhausted_buckets();
         let kind = BulkScanKind::Objects(self.request.filter.clone());
         self.cursor.start_scan(context, kind, self.request.max_entries.unwrap_or(MAX_PAGE_ENTRIES))
     }

@@ -111,7 +111,7 @@ impl PartitionGarbageTask {
             return Ok(None);
         }
         match layouts.first() {
-            Some(&layout) => self.enter_bucket(layout),
+            Some(&layout) => self.cursor.enter_bucket(layout),
             // The remaining buckets were purged since the previous page.
             None if self.request.continuation_token.is_some() => {
                 return Ok(Some(Output::Garbage(GarbagePage::default())));
@@ -119,13 +119,6 @@ impl PartitionGarbageTask {
             None => return Err(build_no_such_bucket(&bucket.name)),
         }
         self.start_scan(context)
-    }
-
-    fn enter_bucket(&mut self, layout: BucketLayout) {
-        if layout.bucket_id != self.cursor.bucket_id {
-            (self.cursor.bucket_id, self.cursor.position) = (layout.bucket_id, Position::default());
-        }
-        self.cursor.partition.bucket.as_mut().expect("the partition has a bucket").layout = layout;
     }
 
     fn start_scan(&mut self, context: &mut Context) -> Step {
@@ -226,7 +219,7 @@ impl PartitionGarbageTask {
             let entry = self.catalog_entry.clone().expect("find_layouts has read the entry");
             for layout in layouts {
                 if self.cursor.is_exhausted() && context.may_access_bucket(&entry, layout.bucket_id) {
-                    self.enter_bucket(layout);
+                    self.cursor.enter_bucket(layout);
                 }
             }
         }

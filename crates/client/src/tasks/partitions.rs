@@ -5,7 +5,7 @@ use std::time::Duration;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 use zonemeta_protocol::token::{decode_checked, encode_checked};
 use zonemeta_protocol::{
-    BucketId, BulkPage, BulkScan, BulkScanKind, Error, MAX_PARTITION_COUNT, Output, Partition,
+    BucketId, BucketLayout, BulkPage, BulkScan, BulkScanKind, Error, MAX_PARTITION_COUNT, Output, Partition,
     PartitionBucket, Position, Reply, ShardRequest, codec,
 };
 
@@ -93,6 +93,14 @@ impl PartitionCursor {
         })
     }
 
+    /// Continues in another bucket of the partition's name.
+    pub fn enter_bucket(&mut self, layout: BucketLayout) {
+        if layout.bucket_id != self.bucket_id {
+            (self.bucket_id, self.position) = (layout.bucket_id, Position::default());
+        }
+        self.partition.bucket.as_mut().expect("the partition has a bucket").layout = layout;
+    }
+
     pub fn is_exhausted(&self) -> bool {
         self.partition.find_next_range(&self.position).is_none()
     }
@@ -108,7 +116,10 @@ impl PartitionCursor {
         let remaining_time = context.get_remaining_time();
         self.min_remaining_time.get_or_insert(remaining_time - remaining_time / 4);
         self.call_count += 1;
-        let scan = BulkScan { range, is_single_bucket: self.partition.bucket.is_some(), max_rows, kind };
+        // A shard rejects the scan of a single bucket that is deleted, but its garbage still references volumes.
+        let is_single_bucket = self.partition.bucket.is_some()
+            && !matches!(&kind, BulkScanKind::Objects(filter) if filter.sealed_at.is_some());
+        let scan = BulkScan { range, is_single_bucket, max_rows, kind };
         context.start_call(0, CallRequest::Positioned(ShardRequest::BulkScan(Box::new(scan))));
         true
     }
