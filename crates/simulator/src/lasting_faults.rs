@@ -1,6 +1,8 @@
 //! A phase of some runs: up to three tolerated failures follow each other under load, and none ends until the cluster
 //! has served every shard and finished all repair that the healthy nodes allow.
 
+mod impairment;
+
 use std::time::Duration;
 
 use zonemeta_client::Options;
@@ -187,6 +189,11 @@ impl World {
             self.scenario.reconfiguration_interval = None;
             if self.random.draw_bool(0.25) {
                 return self.run_degradation(faults);
+            }
+            if (0..ZONE_COUNT).all(|zone| faults.list_zone_nodes(zone).len() > 1)
+                && self.random.draw_bool(0.3)
+            {
+                return self.run_impaired_outage(faults);
             }
             let node = self.random.choose_item(&faults.healthy_nodes);
             let is_zone_failing = !faults.has_lost_zone() && self.random.draw_bool(0.6);
