@@ -39,6 +39,11 @@ impl RetryTimer {
         is_due
     }
 
+    /// Restarts the current interval. For an exchange whose next answer takes as long as the previous one.
+    pub fn postpone_attempt(&mut self, now: MonotonicTime) {
+        self.attempted_at = Some(now);
+    }
+
     /// Call when the exchange makes progress. The next attempt is due one base interval after the previous one.
     pub fn reset_backoff(&mut self) {
         self.attempt_count = 0;

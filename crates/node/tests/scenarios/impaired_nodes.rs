@@ -52,9 +52,10 @@ fn serve_and_add_standbys_without_support_while_no_voter_is_a_better_leader() {
         start_move(cluster, SHARD, follower, target);
         cluster.network.hold_messages(SHARD, Kind::PreVote);
     });
-    cluster.run_for(2 * SECOND);
-    let status = cluster.find_replica(leader, SHARD).unwrap();
-    assert_eq!((status.is_serving, status.has_lease), (true, false));
+    cluster.run_for(100 * MILLISECOND);
+    cluster.assert_throughout(2 * SECOND, "the leader serves without a lease", |cluster| {
+        cluster.find_replica(leader, SHARD).is_some_and(|status| status.is_serving && !status.has_lease)
+    });
     wait_for_standbys(&mut cluster, standbys.into());
     assert_eq!(cluster.find_leader(SHARD), Some(leader));
 }

@@ -6,6 +6,7 @@ use zonemeta_protocol::NodeId;
 
 use crate::harness::*;
 use crate::standbys::{Outage, assert_writable_within, list_standbys, start_outage, start_with_standbys};
+use crate::tails::start_with_incomplete_node;
 
 /// Raises the delay from `first` to `second`, and the one back, slowly enough that no gap between frames is a failure.
 pub fn delay_frames(cluster: &mut Cluster, [first, second]: [NodeId; 2], delays: [Duration; 2]) {
@@ -142,4 +143,45 @@ fn back_off_unanswered_rounds_and_standby_appends() {
         let packets = cluster.list_packets(start, |header| header.is_message(SHARD, kind) && header.to == to);
         assert!((3..10).contains(&packets.len()), "{} messages of kind {kind:?}", packets.len());
     }
+}
+
+#[test]
+fn repeat_few_tail_messages_while_frames_are_delayed() {
+    let (mut cluster, [leader, successor, third]) = start_with_incomplete_node();
+    delay_frames(&mut cluster, [leader, third], [SECOND, SECOND]);
+    let start = cluster.time;
+    cluster[successor].power_off();
+    assert_writable_within(&mut cluster, 8 * SECOND, 1);
+    let grants =
+        cluster.list_packets(start, |header| header.is_message(SHARD, Kind::Tail) && header.to == third);
+    assert!((1..=6).contains(&grants.len()), "{} grants", grants.len());
+}
+
+#[test]
+fn campaign_within_seconds_after_a_long_stall_of_an_idle_disk() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster[third].conditions.sync_latency = 8 * SECOND;
+    cluster.put_value(SHARD, "key", 1);
+    cluster[third].conditions.sync_latency = STEP;
+    cluster.run_for(12 * SECOND);
+    cluster.network.hold_packets(move |header| header.from == successor && header.kind == Kind::PreVote);
+    cluster[leader].power_off();
+    let failover_time = cluster.wait_for_failover(SHARD, leader);
+    assert!(failover_time < 6 * SECOND, "failover_time={failover_time:?}");
+}
+
+#[test]
+fn back_off_unanswered_rollback_queries() {
+    let (mut cluster, [leader, _, third]) = Cluster::start();
+    let rule =
+        cluster.network.hold_packets(move |header| header.kind == Kind::Rollback && header.to == third);
+    cluster[third].cycle_power();
+    let start = cluster.time;
+    cluster.run_for(7 * SECOND);
+    let queries = cluster.list_packets(start, |header| {
+        header.is_message(SHARD, Kind::Rollback) && (header.from, header.to) == (third, leader)
+    });
+    assert!((3..10).contains(&queries.len()), "{} queries", queries.len());
+    cluster.network.remove_rule(rule);
+    cluster.assert_recovery();
 }

@@ -175,7 +175,8 @@ impl Replica {
         if rounds.start_times.is_empty() {
             rounds.is_requested |=
                 needs_rounds && rounds.confirmed_start_time.is_none_or(|time| now - time >= SUPPORT_DURATION);
-            return needs_rounds;
+            // The end of support is no input, so it would not wake an idle shard.
+            return needs_rounds || context.view.network_impaired_since.is_some();
         }
         if !has_live_quorum {
             rounds.retry_timer.reset_backoff();

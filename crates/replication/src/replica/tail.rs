@@ -77,7 +77,7 @@ pub(super) struct Tail {
     /// The latest leader that has sent this replica an append or a heartbeat, with its term.
     followed_leader: Option<(ReplicaId, u64)>,
     pub send_at: MonotonicTime,
-    /// The receiver of the latest grant, and its timer. The follower's acknowledgements are the progress.
+    /// The receiver of the latest grant, and its timer. The backoff lasts until that follower fails or is complete.
     grant_retry: Option<(ReplicaId, RetryTimer)>,
     /// The latest request to each source of a handoff, and its timer.
     pub requests: BTreeMap<ReplicaId, (TailMessage, RetryTimer)>,
@@ -237,7 +237,13 @@ impl Replica {
     /// Grants the tail, and again whenever the follower stops acknowledging it. Returns whether a timer is needed.
     pub(super) fn tick_tail_grant(&mut self, context: &mut ReplicaContext) -> bool {
         let Some((follower, may_start)) = self.find_tail_follower(context) else {
-            self.tail.grant_retry = None;
+            let is_granted = |&(id, _): &(ReplicaId, RetryTimer)| {
+                self.find_follower(id).is_some_and(|follower| {
+                    follower.progress.has_tail_grant()
+                        && Self::find_live_member(context, &follower.member).is_some()
+                })
+            };
+            self.tail.grant_retry = self.tail.grant_retry.filter(is_granted);
             return false;
         };
         let (id, now) = (follower.member.id, context.now.monotonic);
@@ -248,8 +254,11 @@ impl Replica {
         let follower = self.find_follower_mut(id).expect("the follower was just found");
         let kind = follower.progress.renew_tail_grant(index, matched_index, may_start);
         // Each acceptance makes the leader send the entries again, so a repeated grant backs off.
-        self.tail.grant_retry.take_if(|(receiver, _)| *receiver != id || kind.is_none());
+        self.tail.grant_retry.take_if(|(receiver, _)| *receiver != id);
         let (_, timer) = self.tail.grant_retry.get_or_insert((id, RetryTimer::default()));
+        if kind.is_none() {
+            timer.postpone_attempt(now);
+        }
         if let Some(kind) = kind.filter(|_| timer.start_due_attempt(now, RETRANSMISSION_INTERVAL)) {
             let message = match kind {
                 GrantKind::Start => TailMessage::Grant(Box::new(self.build_snapshot_offer(id, 0, 0))),

@@ -9,6 +9,7 @@ use zonemeta_protocol::{ERA_SHIFT, MonotonicTime, NodeId, PositionRange};
 use crate::ReplicaId;
 use crate::membership::{Member, Membership, Role};
 use crate::quorum::QuorumRule;
+use crate::retry::RetryTimer;
 
 /// The term and the index of a log's last entry. The higher log is the more up to date.
 pub(crate) type LogEnd = (u64, u64);
@@ -78,7 +79,7 @@ pub(super) struct RollbackCheck {
     pub observed_starts: BTreeMap<ReplicaId, Vec<ObservedStart>>,
     /// Replicas that have sent a message. They may know a later membership.
     pub senders: BTreeSet<ReplicaId>,
-    pub queried_at: BTreeMap<ReplicaId, MonotonicTime>,
+    pub query_timers: BTreeMap<ReplicaId, RetryTimer>,
 }
 
 /// Returns the members of `rule` that the check of `local_id` needs besides those that `is_known` selects.

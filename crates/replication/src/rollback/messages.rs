@@ -84,6 +84,11 @@ impl ReplicaContext {
         from: ReplicaId,
         message: RollbackMessage,
     ) {
+        if let Some(timer) =
+            self.rollback.pending_checks.get_mut(&key).and_then(|check| check.query_timers.get_mut(&from))
+        {
+            timer.reset_backoff();
+        }
         match message {
             RollbackMessage::Query(query) => self.answer_query(local, key, from, query),
             RollbackMessage::Answer { nonce, state, delegated_states } => {
@@ -235,12 +240,19 @@ impl ReplicaContext {
         let mut queries = Vec::new();
         let members = || membership.members.iter().chain(&membership.standbys);
         for id in members().map(|member| member.id).chain(check.senders.iter().copied()) {
-            let is_due =
-                check.queried_at.get(&id).is_none_or(|&queried_at| now - queried_at >= QUERY_INTERVAL);
+            let timer = check.query_timers.entry(id).or_default();
+            // A query over such a link is dropped, not late, and the link's return must not wait for a backoff.
+            let node_id = id.get_node_id();
+            if self.view.find_live_peer(node_id).is_none()
+                || self.rollback.suspensions.find_link(node_id).is_some()
+            {
+                timer.reset_backoff();
+            }
             // An answer needs no sync, so a peer whose disk hangs gives one. A peer that is starting drops the query.
             let peer = self.view.find_peer(id.get_node_id()).filter(|peer| peer.incarnation.is_some());
-            if is_due && peer.is_some_and(|peer| peer.get_health(now) != NodeHealth::Unknown) {
-                check.queried_at.insert(id, now);
+            if peer.is_some_and(|peer| peer.get_health(now) != NodeHealth::Unknown)
+                && timer.start_due_attempt(now, QUERY_INTERVAL)
+            {
                 let disk_id = members().find(|member| member.id == id).map(|member| member.disk_id);
                 queries.push((id, Query { nonce, disk_id, generation }));
             }

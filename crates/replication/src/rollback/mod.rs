@@ -359,8 +359,8 @@ impl ReplicaContext {
             if self.may_share_zone(bound.source)
                 && let Some(check) = self.rollback.pending_checks.get_mut(&key)
             {
-                let queries = check.queried_at.iter_mut().filter(|(id, _)| id.get_node_id() == bound.source);
-                queries.for_each(|(_, queried_at)| *queried_at = self.now.monotonic);
+                let timers = check.query_timers.iter_mut().filter(|(id, _)| id.get_node_id() == bound.source);
+                timers.for_each(|(_, timer)| timer.postpone_attempt(self.now.monotonic));
             }
         }
     }
