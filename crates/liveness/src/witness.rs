@@ -39,7 +39,10 @@ impl WitnessList {
         match self.0.iter_mut().find(|known| known.incarnation == witness.incarnation) {
             Some(known) => known.log_sequence = known.log_sequence.max(witness.log_sequence),
             None => {
-                let incarnations: Vec<Incarnation> = self.iter().map(|known| known.incarnation).collect();
+                // A reported incarnation has no position until it is admitted, which checks it against the others.
+                let admitted_witnesses = self.iter().filter(|known| known.log_sequence > 0);
+                let incarnations: Vec<Incarnation> =
+                    admitted_witnesses.map(|known| known.incarnation).collect();
                 self.0.retain(|Witness { incarnation: known, .. }| {
                     !incarnations
                         .iter()

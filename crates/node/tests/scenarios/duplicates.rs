@@ -123,3 +123,54 @@ fn refuse_original_at_target_of_later_move() {
     cluster[moved] = original;
     cluster.wait_until("the original has abandoned its disk", |cluster| cluster[moved].get_node().is_none());
 }
+
+/// The leader counts on entries that only the original has, and knows of the copy only by the third voter's report.
+#[test]
+fn keep_witness_of_original_until_reported_copy_is_checked() {
+    let (mut cluster, [leader, third, moved]) = Cluster::start();
+    cluster.network.cut_link(third, moved);
+    let old_disk = cluster[moved].disk.copy_image();
+    cluster.put_value(SHARD, LOWER_KEY, 1);
+    cluster.run_for(200 * MILLISECOND);
+    cluster[moved].power_off();
+    cluster.network.remove_all_rules();
+    let partition = cluster.network.cut_link(leader, moved);
+    cluster[moved].replace_disk(old_disk);
+    cluster.run_for(3 * SECOND);
+    let copied_disk = cluster[moved].disk.copy_image();
+    cluster[moved].wipe_disk();
+    cluster.network.remove_rule(partition);
+    cluster.run_for(SECOND);
+    let disk_ids = cluster[moved].disk_ids.clone();
+    assert_eq!(disk_ids.len(), 2, "only the original disk and the empty one have run");
+    cluster[moved].replace_disk(copied_disk);
+    cluster
+        .wait_until("the copy is abandoned", |c| c[moved].disk_ids.iter().any(|id| !disk_ids.contains(id)));
+    cluster.assert_acknowledged_values();
+}
+
+/// The third voter answers the copy without storing its witness. After its reboot, the partner's delegated state completes its
+/// check, and nothing reports the copy to it.
+#[test]
+#[should_panic(expected = "a stale (term, leader)")]
+fn known_issue_admit_original_after_hung_voter_loses_power() {
+    let (mut cluster, [partner, moved, third], spares) = start_six_nodes();
+    cluster.network.cut_link(partner, third);
+    cluster.run_for(6 * SECOND);
+    cluster[third].conditions.sync_latency = std::time::Duration::MAX;
+    let original = cluster[moved].move_to_copy();
+    cluster[moved].power_on();
+    cluster.run_for(4 * SECOND);
+    cluster.put_value(SHARD, LOWER_KEY, 2);
+    cluster[third].conditions.sync_latency = STEP;
+    cluster[third].cycle_power();
+    cluster[partner].power_off();
+    cluster.network.hold_packets(move |header| {
+        header.has_endpoint(moved)
+            && spares.iter().any(|&id| header.has_endpoint(id))
+            && header.kind != Kind::Arbitration
+    });
+    cluster[moved] = original;
+    cluster.run_for(8 * SECOND);
+    assert_eq!(cluster.find_leader(SHARD), None, "the shard has a stale (term, leader)");
+}
