@@ -8,8 +8,8 @@ use zonemeta_protocol::{
     BucketId, BucketInfo, BucketSettings, BucketUpdate, CatalogEntry, Error, LifecycleRule, Timestamp,
 };
 
-use crate::describe_damage;
 use crate::manifest::encode_line;
+use crate::{StoredChange, describe_damage};
 
 /// The state of a bucket after a change of its name's entry. The catalog has no time for that, so two reads bound it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +40,14 @@ pub struct RestoredBucket {
 
 /// By bucket: the earliest and the latest `committed_at` of its changes in a backup.
 pub type ChangeTimes = HashMap<BucketId, (Timestamp, Timestamp)>;
+
+pub fn add_change_time(
+    change_times: &mut ChangeTimes,
+    &StoredChange { bucket_id, committed_at: time, .. }: &StoredChange,
+) {
+    let times = change_times.entry(bucket_id).or_insert((time, time));
+    *times = (times.0.min(time), times.1.max(time));
+}
 
 impl RestoredBucket {
     /// Returns the `creation_token` of its copy.

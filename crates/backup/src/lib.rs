@@ -17,7 +17,7 @@ mod versions;
 
 use zonemeta_protocol::{Error, ErrorCode};
 
-pub use buckets::{BucketRecord, ChangeTimes, RestoredBucket, resolve_buckets};
+pub use buckets::{BucketRecord, ChangeTimes, RestoredBucket, add_change_time, resolve_buckets};
 pub use capture::{FeedProgress, MAX_CLOCK_LEAD_MS, ScanProgress, limit_controller_time};
 pub use data_files::*;
 pub use join::{JoinedKey, KeyJoin, KeySelection};

@@ -120,7 +120,8 @@ impl<'a> ShareWriter<'a> {
             manifest.feeds = feeds;
             let real_time = read_wall_clock().max(Timestamp(now.0 + started_at.elapsed().as_millis() as u64));
             if let Some(time) = resolved_time.filter(|time| time.0 > real_time.0 + MAX_CLOCK_LEAD_MS) {
-                manifest.add_clock_lead(previous_time.min(real_time)..time);
+                // That clock runs at half speed, also if the backup stops now.
+                manifest.add_clock_lead(previous_time.min(real_time)..Timestamp(2 * time.0 - real_time.0));
             }
             if let Some((version, time)) = catalog {
                 manifest.catalog_version = version;

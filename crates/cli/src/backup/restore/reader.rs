@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{
     BlockTable, BucketRecord, CATALOG_BLOCK, ChangeTimes, FeedProgress, FileRecord, Interval, StoredChange,
-    decode_block_table, decompress_block, iter_entries,
+    add_change_time, decode_block_table, decompress_block, iter_entries,
 };
 use zonemeta_protocol::{Partition, PositionRange};
 
@@ -92,9 +92,7 @@ impl<'a> BackupReader<'a> {
                     continue;
                 }
                 for change in iter_entries(name, &entries) {
-                    let StoredChange { bucket_id, committed_at: time, .. } = change?;
-                    let times = reader.change_times.entry(bucket_id).or_insert((time, time));
-                    *times = (times.0.min(time), times.1.max(time));
+                    add_change_time(&mut reader.change_times, &change?);
                 }
             }
             reader.block_tables.insert(name, table);

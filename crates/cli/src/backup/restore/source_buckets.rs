@@ -1,12 +1,17 @@
 //! Selects the buckets of a restore in the source, whose catalog can have changed or been recovered since the backup.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
-use zonemeta_backup::{BucketRecord, RestoredBucket, resolve_buckets};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use zonemeta_backup::{
+    BucketRecord, ChangeTimes, FeedProgress, RestoredBucket, add_change_time, resolve_buckets,
+};
 use zonemeta_protocol::{BucketId, CatalogEntry, Timestamp};
 
 use super::RestoreJob;
+use crate::backup::{RETRY_DELAY, read_wall_clock};
 use crate::output::print_notice;
 
 impl RestoreJob<'_> {
@@ -23,6 +28,17 @@ impl RestoreJob<'_> {
                 .flat_map(|entry| BucketRecord::from_entry(entry, self.reader.interval.end, observed_at)),
         );
         let mut buckets = resolve_buckets(&records, &self.reader.change_times, self.as_of);
+        // Only the source's changes can refute the `created_at` of a bucket that the backup has not seen.
+        if self.as_of > self.reader.interval.end
+            && buckets.len()
+                > resolve_buckets(&self.reader.bucket_records, &ChangeTimes::new(), self.as_of).len()
+        {
+            buckets = resolve_buckets(
+                &records,
+                &self.fetch_change_times(observed_at.min(read_wall_clock()).max(self.as_of)).await?,
+                self.as_of,
+            );
+        }
         let current_ids = HashSet::<_>::from_iter(
             entries.iter().flat_map(|entry| &entry.current).map(|info| info.layout.bucket_id),
         );
@@ -38,6 +54,25 @@ impl RestoreJob<'_> {
         });
         self.describe_missing_bucket().filter(|_| buckets.is_empty()).map_or(Ok(()), Err)?;
         Ok(buckets)
+    }
+
+    /// Returns those of the backup, and of the source's changes from its end up to `present`.
+    async fn fetch_change_times(&self, present: Timestamp) -> Result<ChangeTimes> {
+        let change_times = RefCell::new(self.reader.change_times.clone());
+        let reads = stream::iter(self.reader.get_scanned_partitions()).map(async |partition| {
+            let mut feed = FeedProgress::from_time(self.reader.interval.end);
+            loop {
+                let changes = self.read_source_changes(partition, &mut feed).await?;
+                changes.iter().for_each(|change| add_change_time(&mut change_times.borrow_mut(), change));
+                if feed.resolved_time >= Some(present) {
+                    return anyhow::Ok(());
+                } else if changes.is_empty() {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+            }
+        });
+        reads.buffer_unordered(self.arguments.processes.concurrency).try_collect::<()>().await?;
+        Ok(change_times.into_inner())
     }
 
     /// Reports each name whose current bucket is unrelated to the restored one, and can be another tenant's. Removes those

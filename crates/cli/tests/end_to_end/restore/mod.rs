@@ -1,6 +1,9 @@
 //! `zonemeta backup` and `zonemeta restore`.
 
 mod concurrent_writes;
+// The library that shifts the clocks needs it.
+#[cfg(target_arch = "x86_64")]
+mod clocks;
 mod fake_s3;
 mod faults;
 mod in_place;
