@@ -111,6 +111,17 @@ impl Clients {
         self.clients[client] = None;
     }
 
+    /// Removes the client of a process that will resume. Returns the failures of its exchanges, each with its worker's index.
+    pub fn remove_paused_client(&mut self, client: usize) -> Vec<(usize, Input)> {
+        let callers = self.clients[client].take().into_iter().flat_map(|client| client.callers.into_values());
+        let build_failure = |caller| {
+            let Caller::Worker(worker, Some(exchange)) = caller else { return None };
+            let error = Error::new(ErrorCode::RetryLater, "the process was paused".to_owned());
+            Some((worker, Input::ExchangeResult(exchange, Err(error))))
+        };
+        callers.filter_map(build_failure).collect()
+    }
+
     fn get_client(&mut self, client: usize) -> &mut Client {
         self.clients[client].as_mut().expect("the client's process runs")
     }

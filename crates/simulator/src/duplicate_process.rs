@@ -89,11 +89,14 @@ impl World {
         let Process::Member(member) = std::mem::replace(&mut machine.process, Process::Stopped) else {
             unreachable!("only the disk of a member may be damaged")
         };
-        self.clients.remove_client(member.client);
+        let failures = self.clients.remove_paused_client(member.client).into_iter();
         let disk = std::mem::replace(&mut machine.disk, copy);
         disk.update_engine_faults(|faults| *faults = self.scenario.engine_faults);
-        let (process_number, clock, events) =
+        let (process_number, clock, mut events) =
             (machine.process_number, machine.clock, std::mem::take(&mut machine.blocked_events));
+        events.extend(
+            failures.map(|(worker, input)| ThreadEvent::DeliverInput { worker, input: Box::new(input) }),
+        );
         self.damage.duplicate.original = Some(OriginalProcess {
             node,
             process_number,
