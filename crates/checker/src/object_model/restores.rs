@@ -21,7 +21,7 @@ pub fn check_restored_key(
         }
     }
     let is_equal = |(expected, restored): (&Option<&Record>, &Option<&Record>)| match (expected, restored) {
-        (Some(expected), Some(restored)) => is_record_restored(expected, restored, later),
+        (Some(expected), Some(restored)) => is_record_restored(expected, restored, changes, later),
         _ => expected == restored,
     };
     if expected.keys().eq(restored.keys()) && expected.values().zip(restored.values()).all(is_equal) {
@@ -37,8 +37,9 @@ fn is_removed_by(version: u64, change: &Change) -> bool {
         || (change.change_type, change.version) == (ChangeType::DeleteVersion, version)
 }
 
-/// The locations are those of the version's last relocation. Once it is removed, its bytes can move with another version.
-fn is_record_restored(expected: &Record, restored: &Record, later: &[&Change]) -> bool {
+/// The locations are those of the version's last relocation. Once it is removed, the bytes that it shares with another
+/// version can move with that.
+fn is_record_restored(expected: &Record, restored: &Record, changes: &[&Change], later: &[&Change]) -> bool {
     fn find_relocation<'a>(change: &&'a Change) -> Option<&'a Vec<Location>> {
         change
             .record
@@ -54,11 +55,23 @@ fn is_record_restored(expected: &Record, restored: &Record, later: &[&Change]) -
         own_changes.filter_map(find_relocation).next_back().unwrap_or(&expected.content.locations);
     let mut normalized = Record { revision: expected.revision, ..restored.clone() };
     let locations = std::mem::replace(&mut normalized.content.locations, expected.content.locations.clone());
+    let is_moved =
+        |location| after_removal.iter().filter_map(find_relocation).any(|moved| moved.contains(location));
+    let is_shared = |location| {
+        let others = changes.iter().filter(|change| change.version != expected.version);
+        others
+            .filter_map(|change| change.record.as_ref())
+            .any(|record| record.content.locations.contains(location))
+    };
+    let is_partly_moved = locations.iter().any(is_moved)
+        && locations.iter().all(|location| last_locations.contains(location) || is_moved(location))
+        && last_locations.iter().all(|location| locations.contains(location) || is_shared(location));
     normalized == *expected
         && restored.revision >= expected.revision
-        && after_removal
-            .iter()
-            .filter_map(find_relocation)
-            .chain([last_locations])
-            .any(|allowed| *allowed == locations)
+        && (is_partly_moved
+            || after_removal
+                .iter()
+                .filter_map(find_relocation)
+                .chain([last_locations])
+                .any(|allowed| *allowed == locations))
 }
