@@ -13,8 +13,10 @@ pub fn build_frame(payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_le_bytes(), payload].concat()
 }
 
+/// Only a request that wire version 6 has can be positional.
 pub fn encode_request(body: RequestBody) -> Vec<u8> {
-    codec::encode(&Request { id: 1, timeout_ms: 2000, body })
+    let encode = if body.is_convertible_to_version_6() { codec::encode } else { codec::encode_message };
+    encode(&Request { id: 1, timeout_ms: 2000, body })
 }
 
 pub struct NativeConnection(pub Connection);

@@ -45,10 +45,10 @@ fn mutate_sample(samples: &[Vec<u8>], seed: u64) -> Vec<u8> {
 fn fuzz_decoder<T: Serialize + DeserializeOwned + Debug>(samples: &[Vec<u8>], mut consume: impl FnMut(T)) {
     let mut decoded_count = 0;
     for seed in 0..DECODE_SEED_COUNT {
-        let Ok(message) = codec::decode::<T>(&mutate_sample(samples, seed)) else { continue };
-        let encoded = codec::encode(&message);
+        let Ok(message) = codec::decode_message::<T>(&mutate_sample(samples, seed)) else { continue };
+        let encoded = codec::encode_message(&message);
         assert_eq!(
-            codec::encode(&codec::decode::<T>(&encoded).unwrap()),
+            codec::encode_message(&codec::decode_message::<T>(&encoded).unwrap()),
             encoded,
             "seed {seed}: {message:?}"
         );
@@ -72,7 +72,7 @@ async fn answer_every_mutated_request_that_decodes() {
         let mut connection = cluster.connect_as(node_index, "administrator").await;
         for seed in 0..REQUEST_SEED_COUNT {
             let payload = mutate_sample(&samples, seed);
-            let Ok(request) = codec::decode::<Request>(&payload) else { continue };
+            let Ok(request) = codec::decode_message::<Request>(&payload) else { continue };
             connection.send_bytes(&build_frame(&payload)).await;
             let response = connection.read_response().await;
             assert_eq!(
