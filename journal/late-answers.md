@@ -45,3 +45,31 @@ Liveness does not need ordered frames: reordering can fail a term, and the terms
 
 A lost grant, round or query is repeated later than before, by at most the time for which that exchange has already failed, and at most 4 s. A successor that fails during its own
 election can cost the other voter one more pre-vote for each that it had sent. An ordinary failover has the same messages and syncs.
+
+## Results
+
+Real processes on four cores of a busy machine, one run each unless stated. The first figure of a pair precedes the bounded send queue.
+
+| Case | Before | After |
+|---|---|---|
+| Frames 1.5 s late between two survivors | No leader for 42 s | Writable after 6.3 s; 1.0 s |
+| Frames 0.5 s late, and two flapping nodes | No leader for 33 s | Writable after 2.3 s |
+| A zone at 300 kbit/s | 11.6 to 31.2 s without a write | 6.6 s; 7.2 s |
+| 18 nodes, 6 s at a tenth of the packet rate | 42 and 87 s without a write | 12.8 s; 11.7 s |
+| 18 nodes, one machine at 5% of a core, a zone cut off | No leader for 10 to 30 s, term 16 | No leader for at most 4.8 s, term 7. A shard still had no write for 29 s |
+| Syncs of 700 ms on all survivors: a zone's loss, then a second failure (two runs) | 9.3 and 9.9 s | 4.7 s, and 4.4 to 5.4 s |
+| Then a pause of 2 s of a third node (two runs) | 10.4 and 12.2 s, at 600 ms | **10.3 and 13.1 s** |
+
+The last case is open. In the one run with logs, the paused leader stepped down as it resumed, and won the next term 7.5 s later. The cause is not established.
+By reading, its first timeout then includes two syncs of 1.5 s, and jitter.
+
+## Mechanisms that stay
+
+These seemed to compensate only for failing elections. By reading, each has another purpose, and no removal was measured.
+
+| Mechanism | Purpose |
+|---|---|
+| Late probes count as loss | A policer drops frames without a queue, so nothing else moves the leaders of a rate-limited node |
+| `MAX_QUEUEING_DELAY` | A transfer between the last two voters still pauses the shard for four round trips |
+| `is_leader_returning` | It avoids an election when a jump of the round trip makes every peer fail once. It now applies only to a supported leader |
+| No standbys in the zone of a live, lossy voter | That zone may drop the large packets that its idle nodes would receive |

@@ -6,6 +6,6 @@
 
 **Fix.** A candidate counts votes while it asks for the next term's pre-votes. Only the shard's own members reset the backoff. [late-answers.md](../late-answers.md) has the design, the safety argument and the cost.
 
-**Elsewhere.** A leader took a quorum for unresponsive after 2 s, whatever its earlier rounds had taken. Rounds, appends to standbys, grants and handoff requests were repeated at fixed intervals. A repeated pre-vote waited for two syncs, and the latency of an ended stall could make a timeout 15 s.
+**Elsewhere.** A leader took a quorum for unresponsive after 2 s, whatever its earlier rounds had taken. Rounds, appends to standbys, grants, handoff requests and rollback queries were repeated at fixed intervals. A repeated pre-vote waited for two syncs, and the latency of an ended stall could make a timeout 15 s.
 
 **Tests.** `late_answers::*`.
