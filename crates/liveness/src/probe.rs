@@ -73,17 +73,6 @@ pub struct ProbeReport {
     pub is_unreachable: bool,
 }
 
-impl ProbeReport {
-    /// Makes `reports` cover data that has waited for `queue_delay` before it is sent to `peer`.
-    pub fn add_queue_delay(reports: &mut Vec<ProbeReport>, peer: &PeerView, queue_delay: Duration) {
-        let (peer_id, delay) = (peer.node_id, queue_delay.saturating_sub(4 * peer.round_trip));
-        match reports.iter_mut().find(|report| report.peer_id == peer_id) {
-            Some(report) => report.delay = report.delay.max(delay),
-            None => reports.push(ProbeReport { peer_id, delay, late_count: 0, is_unreachable: false }),
-        }
-    }
-}
-
 struct ProbedPeer {
     incarnation: Option<Incarnation>,
     sent_tick: u64,

@@ -76,14 +76,6 @@ impl ShardMessage {
         };
         Some(AppendRange { term, indexes: index..index + entries.len() as u64 })
     }
-
-    /// Whether the message is an append for which a commit may wait.
-    pub fn is_live_append(&self) -> bool {
-        matches!(
-            self.body,
-            Body::Raft(RaftMessage { kind: Kind::Append, is_paced: false, .. }) | Body::StandbyAppend(_)
-        )
-    }
 }
 
 impl ReplicaContext {

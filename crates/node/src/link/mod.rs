@@ -20,6 +20,8 @@ use crate::worker::RelayEnvelope;
 
 /// Per link. Further ones are dropped, and their callers time out. Replicas bound their own streams.
 const MAX_QUEUED_RELAY_BYTES: usize = 16 << 20;
+/// Long enough for the link to count as late. Twice this is too short for the peer to count as down.
+const MAX_PROBE_DELAY: Duration = Duration::from_millis(1600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum StreamKey {
@@ -74,6 +76,9 @@ pub(crate) struct PeerLink {
     relay_bytes: usize,
     /// The latest marker of each of the peer's workers, until a frame to the peer shares its packet.
     pub held_markers: Vec<Probe>,
+    /// The probes of liveness and their responses, each since when it waits. Their delay shows both ends that the link is
+    /// too slow for its data, so that a node behind such links loses its leaders.
+    pub delayed_probes: VecDeque<(MonotonicTime, Probe)>,
 }
 
 impl PeerLink {
@@ -84,6 +89,7 @@ impl PeerLink {
             queue: SendQueue::default(),
             relay_bytes: 0,
             held_markers: Vec::new(),
+            delayed_probes: VecDeque::new(),
         }
     }
 
@@ -152,12 +158,13 @@ impl PeerLink {
         })
     }
 
-    /// Returns how long the oldest message has been queued for which a caller may wait.
-    pub fn measure_queue_delay(&self, now: MonotonicTime) -> Duration {
-        let is_awaited =
-            |queued: &&QueuedMessage| queued.find_shard_message().is_none_or(ShardMessage::is_live_append);
-        let messages = self.queue.iter_first_items().filter(is_awaited);
-        messages.map(|queued| now - queued.queued_at).max().unwrap_or_default()
+    /// Returns the next probe that has waited for the data queued before it, or for [`MAX_PROBE_DELAY`].
+    pub fn take_delayed_probe(&mut self, now: MonotonicTime) -> Option<Probe> {
+        let is_due = |&mut (queued_at, _): &mut (MonotonicTime, Probe)| {
+            now - queued_at >= MAX_PROBE_DELAY
+                || self.queue.iter_first_items().all(|message| message.queued_at > queued_at)
+        };
+        self.delayed_probes.pop_front_if(is_due).map(|(_, probe)| probe)
     }
 }
 

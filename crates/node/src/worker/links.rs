@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zonemeta_liveness::{PeerView, Probe, ProbeReport};
+use zonemeta_liveness::{PeerView, Probe};
 use zonemeta_protocol::{Feature, NodeId};
 use zonemeta_replication::ShardMessage;
 
@@ -83,6 +83,13 @@ impl Worker {
         self.effect_buffer.effects.push(Effect::Send { to, frame: PeerFrame(FrameBody::Probe(probe)) });
     }
 
+    pub(super) fn send_probe_after_data(&mut self, to: NodeId, probe: Probe) {
+        match self.links.by_peer.get_mut(&to).filter(|link| link.has_backlog()) {
+            Some(link) => link.delayed_probes.push_back((self.context.now.monotonic, probe)),
+            None => self.send_probe(to, probe),
+        }
+    }
+
     /// Call after a frame to `to`. Sends the link's due marker, and returns those of the peer.
     pub(super) fn send_markers(&mut self, to: NodeId, is_blocked: bool) {
         let Some(link) = self.links.by_peer.get_mut(&to) else { return };
@@ -98,7 +105,7 @@ impl Worker {
         let (now, nonce) = (self.context.now.monotonic, self.protection.get_incarnation().nonce);
         match (probe.find_marker(), probe.build_response()) {
             (None, None) => self.maintenance.prober.handle_response(from, probe, nonce),
-            (None, Some(response)) => self.send_probe(from, response),
+            (None, Some(response)) => self.send_probe_after_data(from, response),
             (Some(marker), None) => {
                 if let Some(link) = self.links.by_peer.get_mut(&from).filter(|_| probe.has_nonce(nonce)) {
                     link.window.handle_returned_marker(now, marker);
@@ -147,6 +154,10 @@ impl Worker {
                 self.drop_shard_messages(peer_id);
             }
             self.send_backlog(peer_id);
+            let now = self.context.now.monotonic;
+            while let Some(probe) = self.get_link(peer_id).take_delayed_probe(now) {
+                self.send_probe(peer_id, probe);
+            }
             if self.get_link(peer_id).has_backlog() {
                 self.links.backlogged_peers.insert(peer_id);
             }
@@ -264,18 +275,6 @@ impl Worker {
         if !Feature::FrameFragments.is_enabled(self.context.cluster_version) {
             let windows = self.links.by_peer.iter().map(|(&id, link)| (id, link.window.get_size_bytes()));
             self.context.send_windows.extend(windows);
-        }
-    }
-
-    /// Probes pass the queues, but links whose data waits are late all the same. A single one is not reported: only
-    /// this node knows of the wait, so it would take the blame for a limit at the other end.
-    pub(super) fn add_queue_delays(&self, reports: &mut Vec<ProbeReport>) {
-        let delays = self.links.backlogged_peers.iter().filter_map(|&peer_id| {
-            let delay = self.links.by_peer.get(&peer_id)?.measure_queue_delay(self.context.now.monotonic);
-            Some((self.context.view.find_live_peer(peer_id)?, delay)).filter(|_| !delay.is_zero())
-        });
-        if delays.clone().count() > 1 {
-            delays.for_each(|(peer, delay)| ProbeReport::add_queue_delay(reports, peer, delay));
         }
     }
 }

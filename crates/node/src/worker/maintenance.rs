@@ -117,9 +117,8 @@ impl Worker {
     fn send_report(&mut self) {
         let now = self.context.now.monotonic;
         let peers = self.take_peer_update();
-        let mut probes = self.maintenance.prober.handle_tick(now, &self.context.view);
+        let probes = self.maintenance.prober.handle_tick(now, &self.context.view);
         probes.iter().for_each(|probe| self.send_due_probe(probe.peer_id));
-        self.add_queue_delays(&mut probes);
         let snapshot_read_at = self.context.find_oldest_snapshot_read();
         self.effect_buffer.effects.push(Effect::Report(WorkerReport {
             worker_index: self.index,

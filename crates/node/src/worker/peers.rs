@@ -162,7 +162,7 @@ impl Worker {
                 self.protection.get_incarnation().nonce,
             )
         {
-            self.effect_buffer.effects.push(Effect::Send { to, frame: PeerFrame(FrameBody::Probe(probe)) });
+            self.send_probe_after_data(to, probe);
         }
     }
 

@@ -65,6 +65,27 @@ fn elect_and_write_behind_backlog_of_another_shard_at_every_version() {
 }
 
 #[test]
+fn move_leaders_from_node_that_cannot_receive_or_send_its_data() {
+    for is_inbound in [true, false] {
+        let (mut cluster, [limited, peers @ ..]) = Cluster::start();
+        for peer in peers {
+            let (from, to) = if is_inbound { (peer, limited) } else { (limited, peer) };
+            cluster.network.limit_byte_rate(from, to, BYTES_PER_SECOND / 2);
+        }
+        // Each shard gets three times the rate of a link.
+        let has_moved = (0..300).any(|index| {
+            for shard in &cluster.get_map().shards {
+                let put = build_large_put(&mut cluster, shard.id, &format!("large-{index}"), 0);
+                cluster.submit_request(shard.nodes[0], shard.id, put);
+            }
+            cluster.run_for(20 * MILLISECOND);
+            cluster.find_leader(SHARD).is_some_and(|leader| leader != limited)
+        });
+        assert!(has_moved, "is_inbound={is_inbound}");
+    }
+}
+
+#[test]
 fn send_backlog_once_also_across_a_gap_in_heartbeats() {
     for gap in [Duration::ZERO, SECOND] {
         let (mut cluster, [leader, _, third]) = Cluster::start();
