@@ -44,6 +44,8 @@ The argument needs M's witness, or one arbiter's record. These cases have none. 
 | M joined the shard after Q's check | No check asks it |
 | An arbiter itself runs twice, and the link reaches first its copy and then its original | The original reports nothing |
 
+Before cluster version 8, cases 2 and 3 lack their messages. The simulator has lost a write and diverged a shard there, so it injects the fault only from version 8.
+
 Two clones of one memory image send identical messages, and no protocol can tell them apart. A copy on an empty disk has another disk ID and other replica IDs, so Raft's membership changes order the two.
 
 ## Tests

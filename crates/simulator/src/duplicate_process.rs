@@ -3,6 +3,7 @@
 //! The copy reaches only a *partner* zone, and the original only the third, as with stale DNS caches. The two take turns on
 //! one machine, which no peer can tell from two hosts and a delay.
 
+use zonemeta_protocol::Feature;
 use zonemeta_storage::memory::MemoryFileSystem;
 
 use crate::disk::VirtualDisk;
@@ -73,13 +74,23 @@ impl World {
         true
     }
 
+    /// Earlier cluster versions lack the messages of the fence, and assume that a node runs as one process.
+    fn is_fencing_enabled(&self) -> bool {
+        self.machines.iter().all(|machine| match &machine.process {
+            Process::Member(member) => {
+                Feature::IncarnationReports.is_enabled(member.map.get_cluster_version())
+            }
+            _ => true,
+        })
+    }
+
     /// The copy starts after `downtime`.
     pub fn pause_original(&mut self, node: usize, downtime: Nanos) {
         let machine = &self.machines[node];
         // The events that end these faults would reach the copy.
         let has_fault = machine.is_io_error_expected(self.get_time())
             || self.get_time() <= machine.conditions.draining_until;
-        if has_fault || !self.may_damage_disk(node) {
+        if has_fault || !self.may_damage_disk(node) || !self.is_fencing_enabled() {
             return;
         }
         self.record_stopped_logs(node);
