@@ -16,6 +16,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Measuring capacity](capacity.md)
 - [Catalog reads at every node](catalog-reads-at-every-node.md)
 - [The change feed](change-feed.md)
+- [The controller's traffic has a budget](controller-traffic.md)
 - [Dating changes with a voter down, or after a pause](dating-changes.md)
 - [The assumptions are wider than their goal](assumptions.md)
 - [History checker](checker.md)
@@ -77,6 +78,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Congested regions](congested-regions.md)
 - [The node's duties leave the worker](node-duties.md)
 - [One verdict on a node's health](one-health-verdict.md)
+- [A send window for each peer link](peer-send-window.md)
 - [The planner](planner.md)
 - [Promise check](promise-check.md)
 - [The proxy](proxy.md)
