@@ -33,4 +33,5 @@ pub use catalog::{
 pub use machine::ControlMachine;
 pub use recovery::{
     read_catalog_version, recover_machine_state, write_later_credentials, write_later_entries,
+    write_lost_versioning,
 };

@@ -110,7 +110,7 @@ pub(crate) fn encode_updates(entry: &CatalogEntry) -> Option<Row> {
     Some((encode_row_key(BUCKET_UPDATES_KIND, entry.name.as_bytes()), value))
 }
 
-fn load_entries(reader: &dyn RowReader) -> StorageResult<Vec<CatalogEntry>> {
+pub(crate) fn load_entries(reader: &dyn RowReader) -> StorageResult<Vec<CatalogEntry>> {
     let mut entries = decode_rows(reader, CATALOG_KIND, decode_entry)?;
     let mut updates: BTreeMap<BucketId, codec::Tagged<UpdateState>> =
         load_rows(reader, BUCKET_UPDATES_KIND)?.into_iter().collect();

@@ -121,6 +121,7 @@ impl WorkerAssignment {
             | RequestBody::Bootstrap(_)
             | RequestBody::GetClusterVersion
             | RequestBody::GetRecoveryState
+            | RequestBody::ListVersionedBuckets(_)
             | RequestBody::StoreRecoveryFence(_)
             | RequestBody::AnnounceNodes(_)
             | RequestBody::GetCachedBucket { .. } => crate::DUTY_WORKER_INDEX,

@@ -59,6 +59,16 @@ pub(crate) struct BucketTable {
     pub may_differ_from_catalog: bool,
 }
 
+/// Returns the buckets whose stored descriptor in `range` has versioning.
+pub fn read_versioned_bucket_ids(
+    reader: &dyn RowReader,
+    range: &PositionRange,
+) -> StorageResult<Vec<BucketId>> {
+    let table = BucketTable::load_rows(reader, range)?;
+    let versioned = table.iter_descriptors(BucketId(0)).filter(|(_, stored)| stored.settings.versioning);
+    Ok(versioned.map(|(bucket_id, _)| bucket_id).collect())
+}
+
 impl BucketTable {
     pub fn load_rows(reader: &dyn RowReader, range: &PositionRange) -> StorageResult<BucketTable> {
         let [start, end] = [&range.start, &range.end].map(|bound| encode_position_key(BUCKET_FAMILY, bound));

@@ -77,7 +77,7 @@ mod version_reads;
 mod versions;
 mod write;
 
-pub use bucket_table::copy_stripe_rows;
+pub use bucket_table::{copy_stripe_rows, read_versioned_bucket_ids};
 pub use change_feed::ChangeLogBudget;
 pub use lifecycle::LifecyclePacer;
 pub use machine::{ObjectMachine, ObjectSettings};

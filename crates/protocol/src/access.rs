@@ -44,6 +44,7 @@ impl RequestBody {
             | RequestBody::QueryCatalog(_)
             | RequestBody::GetReplicas { .. } => Access::Read,
             RequestBody::InspectReplica { .. }
+            | RequestBody::ListVersionedBuckets(_)
             | RequestBody::GetRecoveryState
             | RequestBody::GetHotKeys { .. }
             | RequestBody::GetOutageId { .. }

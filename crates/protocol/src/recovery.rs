@@ -102,6 +102,9 @@ pub struct RecoveryOrder {
     /// For an object shard: the rows to give up, as far as they are still damaged.
     #[serde(default, with = "codec::tagged_only")]
     pub erased_spans: Vec<(Vec<u8>, Vec<u8>)>,
+    /// For the controller: the buckets whose versioning a shard has committed.
+    #[serde(default, with = "codec::tagged_only")]
+    pub versioned_bucket_ids: crate::BucketIdSet,
 }
 
 /// Like [`RecoveryOrder`] for a shard without a complete replica. It starts from the rows that the node had before it

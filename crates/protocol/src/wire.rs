@@ -101,6 +101,8 @@ pub enum RequestBody {
     GetHotKeys {
         worker_index: u32,
     },
+    /// Returns `BucketIds`: the buckets with versioning in the node's stored descriptors of this range, which is one shard's.
+    ListVersionedBuckets(Box<crate::PositionRange>),
     /// Returns `Done`. The controller's survivor keeps this page of entries in memory for the [`RecoveryOrder`] of `epoch`.
     StageCatalogEntries {
         epoch: crate::RecoveryEpoch,
@@ -238,6 +240,7 @@ pub enum Reply {
         registry: u64,
         catalog: u64,
     },
+    BucketIds(Vec<crate::BucketId>),
 }
 
 /// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not

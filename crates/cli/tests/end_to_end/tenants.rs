@@ -501,8 +501,8 @@ async fn separate_the_tenants_of_a_reused_bucket_name() {
     wait_until(|| first.get_object("own", "new").check_success());
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn undo_no_revocation_at_a_recovery() {
+/// Calls `change_credentials` while node 3 is stopped, erases the other nodes, and recovers the cluster.
+async fn recover_after_missed_change(change_credentials: impl FnOnce(&TlsCluster)) -> TlsCluster {
     let mut cluster = TlsCluster::start().await;
     // The survivor must have every shard.
     wait_until(|| {
@@ -511,8 +511,7 @@ async fn undo_no_revocation_at_a_recovery() {
         if is_replicated { Ok(()) } else { Err(placement.to_string()) }
     });
     cluster.nodes.pop();
-    cluster.run_admin("credential revoke web").expect_success();
-    cluster.run_admin("credential issue later --output-dir . --bucket own").expect_success();
+    change_credentials(&cluster);
     cluster.nodes.clear();
     for name in ["node-1", "node-2"] {
         let config = NodeConfig::load(&cluster.get_path(name).join("node.toml")).unwrap();
@@ -527,10 +526,37 @@ async fn undo_no_revocation_at_a_recovery() {
         let output = cluster.run_admin("recover --accept-data-loss");
         if output.stdout.contains("every shard has a leader") { Ok(()) } else { Err(format!("{output:?}")) }
     });
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn undo_no_revocation_at_a_recovery() {
+    let cluster = recover_after_missed_change(|cluster| {
+        cluster.run_admin("credential revoke web").expect_success();
+        cluster.run_admin("credential issue later --output-dir . --bucket own").expect_success();
+    })
+    .await;
     cluster.run_cli("credential-web", 0, "get own key").expect_failure(7, "is revoked");
     cluster
         .run_admin("credential issue later --output-dir . --bucket other")
         .expect_failure(4, "exists with other settings");
+}
+
+/// journal/bugs/recovery-undoes-revocation.md has the cause.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the recovery has undone the revocation")]
+async fn known_issue_undo_revocation_without_inventory() {
+    let cluster = recover_after_missed_change(|cluster| {
+        let [path, hidden_path] = ["inventory.toml", "hidden.toml"].map(|name| cluster.get_path(name));
+        fs::rename(&path, &hidden_path).unwrap();
+        let output = cluster.run_admin("credential revoke web");
+        assert!(output.stderr.contains("admin update-inventory"), "{output:?}");
+        output.expect_success();
+        fs::rename(&hidden_path, &path).unwrap();
+    })
+    .await;
+    let output = cluster.run_cli("credential-web", 0, "get own key");
+    assert_eq!(output.exit_code, Some(7), "the recovery has undone the revocation: {output:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

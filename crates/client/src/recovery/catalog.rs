@@ -1,10 +1,12 @@
 //! Collects the changes to the catalog that the controller's survivor lacks. Every node has a copy of committed entries.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use zonemeta_protocol::{CONTROLLER_COUNTS_PER_ERA, CatalogEntry, Error, NodeId, Reply, RequestBody};
+use zonemeta_protocol::{
+    BucketIdSet, CONTROLLER_COUNTS_PER_ERA, CatalogEntry, Error, ErrorCode, NodeId, Reply, RequestBody,
+};
 
 use super::{MAX_CONCURRENT_NODE_COUNT, RecoveryPlanner, describe_failure};
 
@@ -40,6 +42,30 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         let merges = stream::iter(self.node_ids.iter().copied()).map(merge_copy);
         merges.buffer_unordered(MAX_CONCURRENT_NODE_COUNT).try_collect::<()>().await?;
         Ok(entries.into_inner().into_values().collect())
+    }
+
+    /// Returns the buckets whose versioning any answering replica has applied. The reconciliation would report them only after
+    /// the recovered shards that lack the update have started to replace versions.
+    pub(super) async fn fetch_versioned_bucket_ids(&self) -> Result<BucketIdSet, String> {
+        let answering_ids = BTreeSet::from_iter(&self.node_ids);
+        let requests = self.map.shards.iter().flat_map(|shard| {
+            let node_ids = shard.iter_replica_nodes().filter(|id| answering_ids.contains(id));
+            node_ids
+                .map(|node_id| (node_id, RequestBody::ListVersionedBuckets(Box::new(shard.range.clone()))))
+        });
+        let fetch_ids = async |(node_id, body)| match (self.call_node)(node_id, body).await {
+            Ok(Reply::BucketIds(bucket_ids)) => Ok(bucket_ids),
+            // The node or the proxy runs 0.4.0.
+            Err(error) if error.code == ErrorCode::InvalidArgument => Ok(Vec::new()),
+            result => Err(describe_failure(node_id, result)),
+        };
+        let mut replies =
+            stream::iter(Vec::from_iter(requests)).map(fetch_ids).buffer_unordered(MAX_CONCURRENT_NODE_COUNT);
+        let mut bucket_ids = BTreeSet::new();
+        while let Some(reply) = replies.try_next().await? {
+            bucket_ids.extend(reply);
+        }
+        Ok(bucket_ids.into_iter().collect())
     }
 }
 

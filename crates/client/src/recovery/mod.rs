@@ -323,6 +323,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             order.catalog_entries = pages.next().unwrap_or_default();
             plan.staged_pages = pages.collect();
             order.staged_entry_count = plan.staged_pages.iter().map(Vec::len).sum();
+            order.versioned_bucket_ids = self.fetch_versioned_bucket_ids().await?;
         }
         if inspections.must_erase_rows(replica) {
             order.erased_spans.clone_from(&replica.damaged_spans);
@@ -435,6 +436,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             catalog_entries: Vec::new(),
             staged_entry_count: 0,
             erased_spans: Vec::new(),
+            versioned_bucket_ids: Default::default(),
         };
         let start = mapped.range.start.clone();
         Ok(Box::new(RecoveryPlan {

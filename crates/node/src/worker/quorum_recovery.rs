@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use zonemeta_protocol::{
-    CatalogEntry, Credential, OldRowsOrder, Position, RecoveryEpoch, RecoveryOrder, Rejection, Reply, ShardId,
+    CatalogEntry, Credential, OldRowsOrder, Position, PositionRange, RecoveryEpoch, RecoveryOrder, Rejection,
+    Reply, ShardId,
 };
 use zonemeta_replication::{ChildReplica, Replica, ReplicaContext};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
@@ -66,6 +67,15 @@ impl Worker {
                 zonemeta_controller::read_catalog_version(replica.get_machine_state());
         }
         Ok(Reply::Inspection(Box::new(inspection)))
+    }
+
+    /// Damaged rows do not fail the request, because they must not prevent the controller's recovery.
+    pub(super) fn list_versioned_buckets(&self, range: &PositionRange) -> StorageResult<Reply> {
+        if range.start >= range.end {
+            return Ok(Reply::BucketIds(Vec::new()));
+        }
+        let result = zonemeta_objects::read_versioned_bucket_ids(&*self.context.engine, range);
+        Ok(Reply::BucketIds(catch_damage(result)?.unwrap_or_default()))
     }
 
     pub fn has_old_rows(&self) -> bool {
@@ -132,7 +142,16 @@ impl Worker {
                 &mut added_rows,
             )?;
             let entries = entries.values().chain(&order.catalog_entries);
-            zonemeta_controller::write_later_entries(state, entries, &mut added_rows);
+            zonemeta_controller::write_later_entries(state, entries.clone(), &mut added_rows);
+            let bucket_ids = &order.versioned_bucket_ids;
+            // A controller with damaged rows never serves.
+            catch_damage(zonemeta_controller::write_lost_versioning(
+                engine,
+                state,
+                entries,
+                bucket_ids,
+                &mut added_rows,
+            ))?;
             zonemeta_controller::recover_machine_state(state, order.epoch)?.into()
         } else {
             recover_object_state(&self.context, state)?

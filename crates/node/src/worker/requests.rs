@@ -133,6 +133,7 @@ impl Worker {
                 self.protection.waive_node(&self.context, node_id, outage_id).map(|()| Reply::Done)
             }
             RequestBody::InspectReplica { shard_id } => self.inspect_replica(shard_id),
+            RequestBody::ListVersionedBuckets(range) => Ok(self.list_versioned_buckets(&range)?),
             RequestBody::Ping => Ok(Reply::Pong),
             RequestBody::GetMap { start, max_shard_count } => {
                 Ok(Reply::Map(Arc::new(build_map_page(&self.context.map, &start, max_shard_count))))

@@ -88,6 +88,7 @@ fn build_order_of_epoch(
         missed_splits: Vec::new(),
         catalog_entries: Vec::new(),
         staged_entry_count: 0,
+        versioned_bucket_ids: Default::default(),
         erased_spans: if replica.is_blocked_by_damage { replica.damaged_spans } else { Vec::new() },
     }
 }
