@@ -12,7 +12,7 @@ The controller's survivor [stores](../../crates/controller/src/recovery.rs) a pe
 
 **Rejected.** Letting no recovered shard serve until all shards have reported. One shard without a survivor, or with a slow snapshot, would stop all others. A timeout on that wait would bring the bug back.
 
-**Remains.** The command sees only applied entries, on answering nodes of this release. An update that only a silent node or an unapplied entry has is adopted later, as before.
+**Remains.** The command sees only applied entries, on answering nodes. An update that only a silent node or an unapplied entry has is adopted later, as before.
 
 **Cost.** One request per answering replica, which reads the shard's bucket rows, each time the command plans the controller. The survivor reads the catalog once more.
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_protocol::{
-    BucketIdSet, CONTROLLER_COUNTS_PER_ERA, CatalogEntry, Error, ErrorCode, NodeId, Reply, RequestBody,
+    BucketIdSet, CONTROLLER_COUNTS_PER_ERA, CatalogEntry, Error, NodeId, Reply, RequestBody,
 };
 
 use super::{MAX_CONCURRENT_NODE_COUNT, RecoveryPlanner, describe_failure};
@@ -47,7 +47,9 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
     /// Returns the buckets whose versioning any answering replica has applied. The reconciliation would report them only after
     /// the recovered shards that lack the update have started to replace versions.
     pub(super) async fn fetch_versioned_bucket_ids(&self) -> Result<BucketIdSet, String> {
-        let answering_ids = BTreeSet::from_iter(&self.node_ids);
+        // An earlier release cannot decode the request, and `build_fence` refuses the plan.
+        let answering_ids =
+            BTreeSet::from_iter(self.node_ids.iter().filter(|id| !self.outdated_ids.contains(id)));
         let requests = self.map.shards.iter().flat_map(|shard| {
             let node_ids = shard.iter_replica_nodes().filter(|id| answering_ids.contains(id));
             node_ids
@@ -55,8 +57,6 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         });
         let fetch_ids = async |(node_id, body)| match (self.call_node)(node_id, body).await {
             Ok(Reply::BucketIds(bucket_ids)) => Ok(bucket_ids),
-            // The node or the proxy runs 0.4.0.
-            Err(error) if error.code == ErrorCode::InvalidArgument => Ok(Vec::new()),
             result => Err(describe_failure(node_id, result)),
         };
         let mut replies =

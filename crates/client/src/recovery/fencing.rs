@@ -74,6 +74,14 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         if shard_ids.is_empty() {
             return Ok(None);
         }
+        // They would neither pause lifecycle rules, nor take all of the catalog and the credentials.
+        if shard_ids.contains(&ShardId::CONTROLLER) && !self.outdated_ids.is_empty() {
+            return Err(format!(
+                "nodes {}, or the proxy if --endpoint is one, run an earlier release; expected this release for a recovery of \
+                 the controller. Restart them with it, and repeat the command",
+                format_node_ids(self.outdated_ids.iter().copied())
+            ));
+        }
         let silent_nodes = Vec::from_iter(self.list_silent_nodes(inventory));
         let zones = Vec::from_iter(silent_nodes.chunk_by(|left, right| left.0 == right.0).map(|nodes| {
             format!("{} of zone {:?}", format_node_ids(nodes.iter().map(|&(_, id)| id)), nodes[0].0)

@@ -129,6 +129,8 @@ pub struct RecoveryPlanner<C> {
     max_catalog_version: u64,
     /// The highest of any node.
     cluster_version: u32,
+    /// The answering nodes that run an earlier release.
+    outdated_ids: BTreeSet<NodeId>,
 }
 
 /// What one node knows.
@@ -217,6 +219,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             epoch,
             max_catalog_version,
             cluster_version: 0,
+            outdated_ids: BTreeSet::new(),
         }
     }
 
@@ -239,6 +242,8 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             recovery.fences.iter_fences().for_each(|fence| self.fences.insert_fence(fence.clone()));
             self.epoch = self.epoch.max(recovery.highest_epoch);
             self.cluster_version = self.cluster_version.max(recovery.cluster_version);
+            self.outdated_ids
+                .extend((recovery.wire_version < zonemeta_protocol::WIRE_VERSION).then_some(node_id));
             self.max_catalog_version = self.max_catalog_version.max(recovery.catalog_version);
             self.known_ids.insert(node_id, map.nodes.iter().map(|node| node.id).collect());
             if self.map.shards.is_empty() {
@@ -752,6 +757,51 @@ mod tests {
         let mut fences = state.fences.clone();
         fences.insert_fence(planner.build_fence(&Default::default(), &decisions, 2).unwrap().unwrap());
         assert!(fences.is_stopped(&parent), "two shards may serve the range of shard 2: {fences:?}");
+    }
+
+    #[test]
+    fn recover_no_controller_while_a_node_runs_an_earlier_release() {
+        let nodes =
+            [1, 2, 3].map(|id| NodeInfo { id: NodeId(id), zone: id.to_string(), address: String::new() });
+        let controller = ShardDescriptor { id: ShardId::CONTROLLER, ..build_descriptor(1, 1, None) };
+        let map = ClusterMap {
+            nodes: nodes.into(),
+            controller,
+            shards: vec![build_descriptor(1, 1, None)],
+            ..Default::default()
+        };
+        let build_fence = |shard_id, outdated_id| {
+            let call_node = async |NodeId(node_id), body| {
+                Ok(match body {
+                    RequestBody::GetRecoveryState => {
+                        let wire_version =
+                            if node_id == outdated_id { 0 } else { zonemeta_protocol::WIRE_VERSION };
+                        Reply::RecoveryState(RecoveryState { wire_version, ..Default::default() }.into())
+                    }
+                    RequestBody::GetMap { .. } => Reply::Map(map.clone().into()),
+                    RequestBody::InspectReplica { shard_id } => {
+                        let descriptor = map.get_group_at(shard_id, &Position::from_slot(0)).clone();
+                        let replica =
+                            Some(ReplicaInspection { descriptor, is_complete: true, ..Default::default() });
+                        Reply::Inspection(NodeInspection { replica, ..Default::default() }.into())
+                    }
+                    RequestBody::ListCachedBuckets { .. } => Reply::CachedBuckets(Vec::new()),
+                    // Release 0.4.0 closes the connection.
+                    RequestBody::ListVersionedBuckets(_) if node_id != outdated_id => {
+                        Reply::BucketIds(Vec::new())
+                    }
+                    _ => Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers: Box::default() },
+                })
+            };
+            let planner = RecoveryPlanner::inspect_cluster(call_node, [1, 2, 3].map(NodeId).into());
+            let planner = planner.now_or_never().unwrap().unwrap();
+            let decisions = planner.plan_shards(&[shard_id]).now_or_never().unwrap();
+            planner.build_fence(&Default::default(), &decisions, 1).map(|fence| fence.is_some())
+        };
+        let error = build_fence(ShardId::CONTROLLER, 2).unwrap_err();
+        assert!(error.starts_with("nodes 2, or the proxy"), "{error}");
+        assert_eq!(build_fence(ShardId::CONTROLLER, 0), Ok(true));
+        assert_eq!(build_fence(ShardId(1), 2), Ok(true));
     }
 
     #[test]

@@ -153,6 +153,7 @@ impl NodeDuties {
             fences: RecoveryFences::clone(&worker.context.recovery.fences),
             catalog_version: self.catalog.get_cache().get_version(),
             cluster_version: worker.node.map.get_cluster_version(),
+            wire_version: zonemeta_protocol::WIRE_VERSION,
         }
     }
 

@@ -127,4 +127,7 @@ pub struct RecoveryState {
     /// The node's copy of the catalog has every change up to this version.
     pub catalog_version: u64,
     pub cluster_version: u32,
+    /// Of the node's program. It is 0 if the node or a proxy runs 0.4.0.
+    #[serde(default)]
+    pub wire_version: u32,
 }
