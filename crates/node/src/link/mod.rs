@@ -1,5 +1,5 @@
-//! One worker's link to one peer. Control messages leave at once. Data leaves while the [window](window) has room, and
-//! otherwise waits in a [queue](queue) that shards share. docs/design/peer-links.md describes the whole design.
+//! One worker's link to one peer. Control messages leave at once. Data leaves while the [window] has room, and
+//! otherwise waits in a [queue] that shards share. docs/design/peer-links.md describes the whole design.
 
 mod fragment;
 mod queue;
