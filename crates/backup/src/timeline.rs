@@ -127,6 +127,16 @@ impl Backup {
         )
     }
 
+    /// Returns `interval`, or if its hold has expired at `now`, that of an earlier scan that has a longer hold and all its times.
+    pub fn replace_expired_interval<'a>(&'a self, interval: Interval<'a>, now: Timestamp) -> Interval<'a> {
+        let is_usable = |other: &Interval<'_>| {
+            other.generations[0].number <= interval.generations[0].number
+                && (other.start <= interval.start && interval.end <= other.end)
+                && now <= other.restorable_until
+        };
+        self.list_intervals().into_iter().rfind(is_usable).unwrap_or(interval)
+    }
+
     /// Returns the latest damage from the generation `min_number` on.
     fn find_damage(&self, min_number: u64) -> Option<&Error> {
         let generations = self.generations.iter().rev();

@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
+use zonemeta_backup::Backup;
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{ErrorCode, Feature, GarbageHolds, Operation, Output};
 
@@ -82,16 +83,16 @@ pub async fn run_backup(session: &Session, arguments: BackupArguments) -> Result
         has_started: false.into(),
     };
     if job.arguments.follow {
-        let number = tokio::select! {
+        let backup = tokio::select! {
             result = job.write_generations() => result?,
             result = job.handle_signals() => return result,
             result = job.delete_expired_generations_periodically() => match result {},
         };
-        return job.print_summary(number).await;
+        return job.print_summary(&backup);
     }
     // A full destination needs the space before the first write.
     job.delete_expired_generations().await;
-    job.print_summary(job.write_generations().await?).await?;
+    job.print_summary(&job.write_generations().await?)?;
     job.delete_expired_generations().await;
     Ok(())
 }
@@ -106,8 +107,8 @@ impl BackupJob {
         self.arguments.processes.process_index == 0
     }
 
-    /// Returns the number of the generation that it has finished.
-    async fn write_generations(&self) -> Result<u64> {
+    /// Returns the stored generation that it has finished.
+    async fn write_generations(&self) -> Result<Backup> {
         // The latest generation that cannot be continued.
         let mut broken_number = None;
         loop {
@@ -117,7 +118,14 @@ impl BackupJob {
                 anyhow::Ok((number, self.write_generation(backup).await?))
             };
             let error = match result.await {
-                Ok((number, Ending::Finished)) => return Ok(number),
+                Ok((number, Ending::Finished)) => {
+                    let backup = self.validate_generation(number).await?;
+                    // A restore prefers a later scan, so that scan must start after every time in `backup`.
+                    if self.location.has_plan(number + 1).await? {
+                        continue;
+                    }
+                    return Ok(backup);
+                }
                 Ok((_, Ending::Superseded)) => continue,
                 Ok((_, Ending::Broken(error))) if broken_number.is_some() && self.is_stopping.get() => {
                     return Err(error);
@@ -180,8 +188,7 @@ impl BackupJob {
         repeat_request(self.timeout, async || self.client.list_garbage_holds().await).await
     }
 
-    async fn print_summary(&self, number: u64) -> Result<()> {
-        let backup = self.validate_generation(number).await?;
+    fn print_summary(&self, backup: &Backup) -> Result<()> {
         let generation = backup.generations.last();
         let is_complete = generation.is_some_and(|generation| generation.is_complete());
         let scans = generation

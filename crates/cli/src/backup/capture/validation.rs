@@ -37,8 +37,11 @@ impl BackupJob {
                 foreign_bytes += file.size_bytes;
                 foreign_bytes <= MAX_FOREIGN_BYTES
             });
-        let reads = stream::iter(own_files.iter().chain(foreign_files))
-            .map(|file| self.location.read_data_file(file));
+        self.verify_checksums(own_files.iter().chain(foreign_files)).await
+    }
+
+    pub(super) async fn verify_checksums(&self, files: impl Iterator<Item = &FileRecord>) -> Result<()> {
+        let reads = stream::iter(files).map(|file| self.location.read_data_file(file));
         reads.buffer_unordered(CONCURRENT_FILE_COUNT).map_ok(drop).try_collect().await
     }
 

@@ -1,13 +1,14 @@
 //! Runs this process's part of one generation: the scans, and beside them the changes, the manifests and the holds.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Notify;
-use zonemeta_backup::{Backup, Generation, Plan, limit_controller_time};
+use zonemeta_backup::{Backup, FileRecord, Generation, Plan, limit_controller_time};
 use zonemeta_protocol::{Error, ErrorCode, HoldState, Timestamp};
 
 use super::BackupJob;
@@ -38,6 +39,8 @@ struct GenerationWriter<'a> {
     scan_end: Notify,
     /// Whether the process is stopping, and has read its files back.
     is_verified: Cell<bool>,
+    /// The names of the files that it has read back, or that their own process verifies.
+    verified_names: RefCell<BTreeSet<String>>,
 }
 
 impl BackupJob {
@@ -50,6 +53,7 @@ impl BackupJob {
             shares: ShareWriter::select_shares(self, &generation, |index| self.owns_share(index)),
             scan_end: Notify::new(),
             is_verified: Cell::new(false),
+            verified_names: RefCell::default(),
         };
         let result = async {
             // Data files without a manifest then prove that one was lost.
@@ -119,12 +123,20 @@ impl GenerationWriter<'_> {
         while !self.job.is_stopping.get() {
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        let mut files = Vec::new();
-        self.shares.iter().for_each(|share| files.extend(share.manifest.borrow().iter_files().cloned()));
-        self.job.verify_files(self.number, files).await?;
+        self.job.verify_files(self.number, self.take_unverified_files(&self.shares)).await?;
         self.is_verified.set(true);
         self.scan_end.notify_one();
         Ok(())
+    }
+
+    /// Returns the files of `shares` that no earlier call has returned.
+    fn take_unverified_files(&self, shares: &[ShareWriter<'_>]) -> Vec<FileRecord> {
+        let (mut names, mut files) = (self.verified_names.borrow_mut(), Vec::new());
+        for share in shares {
+            let manifest = share.manifest.borrow();
+            files.extend(manifest.iter_files().filter(|file| names.insert(file.name.clone())).cloned());
+        }
+        files
     }
 
     /// Returns whether every share has caught up.
@@ -169,6 +181,8 @@ impl GenerationWriter<'_> {
                     if is_superseded {
                         return Ok(Ending::Superseded);
                     }
+                } else {
+                    self.reactivate_finished_hold().await?;
                 }
             }
             if is_caught_up {
@@ -177,6 +191,16 @@ impl GenerationWriter<'_> {
             }
             is_caught_up = self.append_changes(&self.shares).await?;
         }
+    }
+
+    /// The exit of another process leaves the hold `Finished`, and such a hold expires without being reported as stalled.
+    async fn reactivate_finished_hold(&self) -> Result<()> {
+        let (BackupJob { client, timeout, .. }, hold_id) = (self.job, self.plan.hold_id);
+        let holds = self.job.list_holds().await?.holds;
+        if holds.iter().any(|hold| (hold.hold_id, hold.state) == (hold_id, HoldState::Finished)) {
+            request_hold(*timeout, async || client.renew_garbage_hold(hold_id, false).await).await?;
+        }
+        Ok(())
     }
 
     /// Reads what the other processes have written.
@@ -235,6 +259,10 @@ impl GenerationWriter<'_> {
         let Some(scan_time) = generation.find_scan_time() else {
             return self.finish_incomplete_generation(backup, &generation).await;
         };
+        let manifests = generation.manifests.iter().enumerate();
+        let foreign_manifests = manifests.filter(|(index, _)| !self.job.owns_share(*index));
+        let foreign_files = foreign_manifests.flat_map(|(_, manifest)| manifest.iter_files());
+        self.verified_names.borrow_mut().extend(foreign_files.map(|file| file.name.clone()));
         let shares = ShareWriter::select_shares(self.job, &generation, |index| {
             self.job.owns_share(index) || generation.manifests[index].find_resolved_time() < Some(scan_time)
         });
@@ -244,30 +272,34 @@ impl GenerationWriter<'_> {
     /// Of processes that run in turn, the earlier ones can have finished before this generation started.
     async fn finish_incomplete_generation(&self, backup: &Backup, generation: &Generation) -> Result<Ending> {
         let manifests = generation.manifests.iter().enumerate();
-        let unstarted_indexes =
+        let mut unstarted_indexes =
             Vec::from_iter(manifests.filter(|(_, manifest)| !manifest.is_started()).map(|(index, _)| index));
         let [.., previous, _] = &backup.generations[..] else { return Ok(Ending::Finished) };
         let processes = self.job.arguments.processes;
         if unstarted_indexes.is_empty() || self.job.arguments.follow {
             return Ok(Ending::Finished);
         }
+        // After a gap only a complete scan restores anything, and no process follows the last one.
+        let mut must_adopt = processes.process_index + 1 == processes.process_count;
         if self.plan.previous_hold_id.is_some() && previous.damage.is_none() {
             // They have appended to the previous generation, so that reaches this round once every process has.
             let shares = ShareWriter::select_shares(self.job, previous, |index| self.job.owns_share(index));
             match self.store_changes(backup, &shares, Timestamp(0), false).await {
-                Err(error) if is_gap(&error) => {}
+                // The later processes may not detect that.
+                Err(error) if is_gap(&error) => must_adopt = true,
                 result => return result.map(|()| Ending::Finished),
             }
         }
-        if processes.process_index + 1 == processes.process_count {
-            // After a gap only a complete scan restores anything, and no process follows this one.
+        unstarted_indexes.retain(|index| index % processes.process_count < processes.process_index);
+        if must_adopt && !unstarted_indexes.is_empty() {
             self.job.adopted_indexes.borrow_mut().extend(unstarted_indexes);
             return Ok(Ending::Superseded);
         }
         Ok(Ending::Finished)
     }
 
-    /// Returns once the stored manifests of `shares` have the changes up to the present, and at least to `min_time`.
+    /// Returns once the stored manifests of `shares` have the changes up to the present, and at least to `min_time`,
+    /// and their files are verified.
     async fn store_changes(
         &self,
         backup: &Backup,
@@ -302,7 +334,7 @@ impl GenerationWriter<'_> {
             write_manifests(shares, is_last).await?;
             // A merge replaces the changes with those of another writer, which can end earlier.
             if is_last && has_reached(shares, end_time) {
-                return Ok(());
+                return self.job.verify_checksums(self.take_unverified_files(shares).iter()).await;
             }
         }
     }

@@ -149,6 +149,7 @@ pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Resu
     let backup = location.read_backup().await?;
     let now = repeat_request(timeout, async || client.list_garbage_holds().await).await?.current_time;
     let interval = backup.select_interval(arguments.as_of, is_source.then_some(now))?;
+    let interval = backup.replace_expired_interval(interval, now);
     check_clock_leads(&arguments, &interval, watermarks.as_ref().map(Watermarks::find_latest_time), now)?;
     let check_hold = async |restorable_until| {
         if arguments.assume_bytes_exist {

@@ -25,6 +25,8 @@ pub enum Fault {
     /// The request is executed, and gets status 500.
     LoseResponse,
     IgnoreCondition,
+    /// The request is executed without the last byte of its body.
+    TruncateBody,
 }
 
 #[derive(Default)]
@@ -76,6 +78,8 @@ fn serve_connection(
         let fault = choose_fault(&request);
         if matches!(fault, Fault::IgnoreCondition) {
             request.headers.remove("if-none-match");
+        } else if matches!(fault, Fault::TruncateBody) {
+            request.body.pop();
         }
         let mut state = state.lock().unwrap();
         let (status, headers, body) = match fault {

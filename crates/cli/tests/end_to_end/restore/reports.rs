@@ -189,3 +189,59 @@ fn complete_a_generation_that_started_under_a_clock_that_was_ahead() {
     assert!(fixture.get_path("00000002").exists());
     fixture.check_restore();
 }
+
+#[test]
+fn stall_the_hold_after_process_0_has_exited_beside_a_follower() {
+    let fixture = Fixture::start();
+    (0..2).for_each(|index| _ = fixture.run_process(2, index, " --hold 20s"));
+    let wait_for_state = |state: &str| {
+        wait_until(|| {
+            let holds = run_line(&fixture.cluster, "admin holds list").expect_success();
+            if holds.contains(state) { Ok(()) } else { Err(holds) }
+        })
+    };
+    let options = "--follow --scan-interval 1h --process-count 2 --process-index 1";
+    let _follower = spawn_backup(&fixture.cluster, fixture.directory.path(), options);
+    wait_for_state("active");
+    fixture.run_process(2, 0, " --scan-interval 1h");
+    wait_for_state("stalled");
+    assert!(!fixture.get_path("00000002").exists(), "the first hold has expired without a stall");
+}
+
+#[test]
+fn complete_the_next_scan_in_a_round_whose_previous_generation_is_damaged() {
+    // The other processes do not verify the files of shares from index 16 on.
+    const DAMAGED_INDEX: usize = 16;
+    const PROCESS_COUNT: usize = 18;
+    let fixture = Fixture::start();
+    run_line(&fixture.cluster, "bucket create videos --stripe-count 64").expect_success();
+    let client = fixture.cluster.connect_http(0);
+    (0..400).for_each(|number| _ = put_volume(&client, "videos", &format!("key-{number}"), number));
+    (0..PROCESS_COUNT).for_each(|index| _ = fixture.run_process(PROCESS_COUNT, index, ""));
+    let bytes = fs::read(fixture.get_path(&format!("00000001/manifest-{DAMAGED_INDEX}.json"))).unwrap();
+    let manifest: Manifest = decode_document("the copy", &bytes).unwrap();
+    fs::remove_file(fixture.get_path(&manifest.iter_files().next().unwrap().name)).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    for index in 0..PROCESS_COUNT {
+        fixture.run_process(
+            PROCESS_COUNT,
+            index,
+            if index == DAMAGED_INDEX { " --scan-interval 1s" } else { "" },
+        );
+    }
+    fixture.check_restore();
+}
+
+#[test]
+fn restore_from_an_earlier_scan_after_the_shorter_hold_of_a_later_one_has_expired() {
+    let fixture = Fixture::start();
+    fixture.run_command("backup --hold 1h").expect_success();
+    fixture.put_keys("second");
+    let summary = fixture.run_command("backup --hold 10s").expect_json();
+    wait_until(|| {
+        let is_expired =
+            jiff::Timestamp::now() > parse_time(&summary["restorable_until"]) + Duration::from_secs(1);
+        is_expired.then_some(()).ok_or("it is restorable".to_owned())
+    });
+    fixture.check_restore();
+}

@@ -151,3 +151,66 @@ fn store_each_scan_file_once_although_the_destination_is_full_meanwhile() {
     });
     assert_eq!(server.state.lock().unwrap().objects.keys().filter(|key| key.contains("/scan/")).count(), 4);
 }
+
+#[test]
+fn join_a_generation_that_starts_during_the_last_requests_of_a_job() {
+    let (source, target, gate) = (DevCluster::start(3), DevCluster::start(3), Arc::new(RwLock::new(())));
+    let (server_gate, read_count) = (gate.clone(), Arc::new(AtomicU64::new(0)));
+    let (server_count, is_writing) = (read_count.clone(), AtomicBool::new(false));
+    run_line(&source, "bucket create photos").expect_success();
+    let server = FakeS3::start(move |request| {
+        // A writer reads its plan for the verification, and again after its flushes have last polled for the next plan.
+        let has_manifest = is_writing.fetch_or(request.key.contains("/progress/"), Ordering::SeqCst);
+        if has_manifest
+            && request.key.ends_with("00000001/plan.json")
+            && server_count.fetch_add(1, Ordering::SeqCst) == 1
+        {
+            drop(server_gate.read());
+        }
+        Fault::None
+    });
+    let gate_guard = gate.write().unwrap();
+    std::thread::scope(|scope| {
+        let delayed_job = scope.spawn(|| run_backup(&server, &source));
+        wait_until(|| (read_count.load(Ordering::SeqCst) > 1).then_some(()).ok_or("no delay".to_owned()));
+        run_command(&mut server.build_command(&source, &format!("backup {LOCATION} --hold 2d")))
+            .expect_success();
+        mark_time();
+        put_volume(&source.connect_http(0), "photos", "key", 1);
+        mark_time();
+        drop(gate_guard);
+        let summary = delayed_job.join().unwrap();
+        let restore = format!("restore {LOCATION} --dry-run");
+        let latest = run_command(&mut server.build_command(&target, &restore)).expect_json();
+        assert_eq!((&latest["end_time"], &latest["restored_count"]), (&summary["end_time"], &json!(1)));
+    });
+}
+
+#[test]
+fn verify_the_change_files_that_follow_the_first_verification() {
+    let (cluster, is_armed) = (DevCluster::start(3), Arc::new(AtomicBool::new(false)));
+    let (server_flag, copy_count) = (is_armed.clone(), AtomicU64::new(0));
+    run_line(&cluster, "bucket create photos").expect_success();
+    let client = cluster.connect_http(0);
+    let server = FakeS3::start(move |request| {
+        if request.method != "PUT" || !server_flag.load(Ordering::SeqCst) {
+            return Fault::None;
+        }
+        // The second copy of a run follows the first verification.
+        let is_copy = request.key.ends_with("00000001/manifest-0.json");
+        let previous_count = copy_count.fetch_add(u64::from(is_copy), Ordering::SeqCst);
+        if is_copy && previous_count == 1 {
+            put_volume(&client, "photos", "key", 1);
+            mark_time();
+        }
+        if previous_count > 1 && request.key.contains("00000001/changes/") {
+            Fault::TruncateBody
+        } else {
+            Fault::None
+        }
+    });
+    run_backup(&server, &cluster);
+    is_armed.store(true, Ordering::SeqCst);
+    let summary = run_backup(&server, &cluster);
+    restore_time(&server, &cluster, &summary["end_time"], " --dry-run");
+}
