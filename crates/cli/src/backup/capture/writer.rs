@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Notify;
-use zonemeta_backup::{Backup, FileRecord, Generation, Plan, limit_controller_time};
+use zonemeta_backup::{Backup, FileRecord, Generation, Manifest, Plan, limit_controller_time};
 use zonemeta_protocol::{Error, ErrorCode, HoldState, Timestamp};
 
 use super::BackupJob;
@@ -41,6 +41,7 @@ struct GenerationWriter<'a> {
     is_verified: Cell<bool>,
     /// The names of the files that it has read back, or that their own process verifies.
     verified_names: RefCell<BTreeSet<String>>,
+    has_start_marker: Cell<bool>,
 }
 
 impl BackupJob {
@@ -54,6 +55,7 @@ impl BackupJob {
             scan_end: Notify::new(),
             is_verified: Cell::new(false),
             verified_names: RefCell::default(),
+            has_start_marker: Cell::new(false),
         };
         let result = async {
             // Data files without a manifest then prove that one was lost.
@@ -207,6 +209,14 @@ impl GenerationWriter<'_> {
     async fn refresh_generation<'b>(&self, backup: &'b mut Backup) -> Result<&'b Generation> {
         let generation = backup.generations.last_mut().expect("the last generation is never deleted");
         *generation = self.job.read_intact_generation(self.number).await?;
+        // The data files of a single share show the loss of its manifests.
+        let needs_marker = generation.manifests.len() > 1 && !self.has_start_marker.get();
+        if needs_marker && generation.manifests.iter().all(Manifest::is_started) {
+            self.job
+                .repeat_while_following(async || self.job.location.create_start_marker(self.number).await)
+                .await?;
+            self.has_start_marker.set(true);
+        }
         Ok(generation)
     }
 

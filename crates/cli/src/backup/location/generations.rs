@@ -14,6 +14,8 @@ use super::{Identity, Location, separate_damage};
 
 const CONCURRENT_REQUEST_COUNT: usize = 32;
 const DATA_DIRECTORIES: [&str; 2] = ["scan", "changes"];
+/// Exists once each of several shares has a manifest. Its content is never read.
+const START_MARKER_NAME: &str = "started.json";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct PlanDocument {
@@ -28,6 +30,12 @@ impl Location {
     pub async fn create_plan(&self, number: u64, plan: Plan, identity: &Identity) -> Result<()> {
         let document = PlanDocument { plan, identity: Some(identity.clone()) };
         self.create_document(&format_plan_name(number), &document).await.map(drop)
+    }
+
+    /// Call once every share of the generation `number` has a manifest. A share without one then counts as damaged.
+    pub async fn create_start_marker(&self, number: u64) -> Result<()> {
+        let name = format!("{}/{START_MARKER_NAME}", format_generation_directory(number));
+        self.create_document(&name, &()).await.map(drop)
     }
 
     pub(super) async fn read_plan(&self, number: u64) -> Result<Option<PlanDocument>> {
@@ -70,8 +78,12 @@ impl Location {
         let has_lost_manifests = damages.len() == generation.manifests.len()
             && generation.manifests.iter().all(|manifest| !manifest.is_started())
             && names.iter().any(|name| DATA_DIRECTORIES.contains(&&name[..]));
+        let expects_manifests = has_lost_manifests || names.iter().any(|name| name == START_MARKER_NAME);
         generation.damage = damages.into_iter().flatten().next().or_else(|| {
-            let manifest = generation.manifests.first().filter(|_| has_lost_manifests)?;
+            let mut manifests = generation.manifests.iter().enumerate();
+            let (_, manifest) = manifests.find(|(index, manifest)| {
+                expects_manifests && is_selected(*index) && !manifest.is_started()
+            })?;
             Some(describe_damage(&manifest.name, "it is missing"))
         });
         Ok(Some(generation))

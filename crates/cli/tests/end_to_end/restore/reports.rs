@@ -245,3 +245,18 @@ fn restore_from_an_earlier_scan_after_the_shorter_hold_of_a_later_one_has_expire
     });
     fixture.check_restore();
 }
+
+#[test]
+fn refuse_the_latest_time_after_one_share_has_lost_all_its_manifests() {
+    let fixture = Fixture::start();
+    for options in [" --hold 1h", " --hold 2h"] {
+        (0..2).for_each(|index| _ = fixture.run_process(2, index, options));
+    }
+    fs::remove_dir_all(fixture.get_path("00000002/progress/1")).unwrap();
+    fs::remove_file(fixture.get_path("00000002/manifest-1.json")).unwrap();
+    fixture.run_command("restore --dry-run").expect_failure(4, "00000002/manifest-1.json");
+    fixture.put_keys("second");
+    mark_time();
+    (0..2).for_each(|index| _ = fixture.run_process(2, index, ""));
+    fixture.check_restore();
+}
