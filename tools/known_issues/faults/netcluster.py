@@ -315,6 +315,18 @@ class Cluster:
             ]
             self.call(node, "batch_put_objects", requests=requests, timeout_ms=10000)
 
+    def start_catch_up(self, nodes, entry_node, size_mib):
+        """Kills `nodes`, and starts them once they have missed `size_mib` and every shard has standbys."""
+        self.kill(*nodes)
+        self.fill(entry_node, size_mib)
+        deadline = time.monotonic() + 40
+        while not all(shard["standbys"] for shard in self.get_shards(entry_node)):
+            if time.monotonic() > deadline:
+                raise SetupError("not every shard has standbys")
+            time.sleep(0.5)
+        for node in nodes:
+            self.start_node(node)
+
 
 def summarize_delays(delays):
     unwritable = sorted(shard for shard, delay in delays.items() if delay is None)

@@ -31,15 +31,7 @@ def main(is_control):
         cluster.run_cli(f"admin configure --max-repair-mib-s {REPAIR_MIB_S}")
         returning_nodes, lost_nodes = cluster.zone("a"), cluster.zone("b")
         restarted_nodes, entry_node = cluster.zone("c")[: 1 if is_control else 2], 6
-        cluster.kill(*returning_nodes)
-        cluster.fill(entry_node, FILL_MIB)
-        deadline = time.monotonic() + 40
-        while not all(shard["standbys"] for shard in cluster.get_shards(entry_node)):
-            if time.monotonic() > deadline:
-                raise SetupError("not every shard has standbys")
-            time.sleep(0.5)
-        for node in returning_nodes:
-            cluster.start_node(node)
+        cluster.start_catch_up(returning_nodes, entry_node, FILL_MIB)
         stop_event = threading.Event()
         threading.Thread(target=put_continuously, args=(cluster, entry_node, keys, stop_event), daemon=True).start()
         time.sleep(6)

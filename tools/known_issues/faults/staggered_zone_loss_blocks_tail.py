@@ -5,7 +5,7 @@ With `--control`, they fail at once.
 
 import time
 
-from netcluster import Cluster, SetupError, run_main, summarize_delays
+from netcluster import Cluster, run_main, summarize_delays
 
 SETTINGS = "worker_count = 1\nshards_per_node = 1\nmemory_mib = 256\n"
 FILL_MIB, REPAIR_MIB_S, FAILURE_INTERVAL_S, OBSERVATION_S, MAX_DELAY_S = 300, 2, 1.5, 30, 10
@@ -22,15 +22,7 @@ def main(is_control):
         keys = cluster.find_probe_keys()
         cluster.run_cli(f"admin configure --max-repair-mib-s {REPAIR_MIB_S}")
         returning_nodes, lost_nodes, entry_node = cluster.zone("a"), cluster.zone("b"), 3
-        cluster.kill(*returning_nodes)
-        cluster.fill(entry_node, FILL_MIB)
-        deadline = time.monotonic() + 40
-        while not all(shard["standbys"] for shard in cluster.get_shards(entry_node)):
-            if time.monotonic() > deadline:
-                raise SetupError("not every shard has standbys")
-            time.sleep(0.5)
-        for node in returning_nodes:
-            cluster.start_node(node)
+        cluster.start_catch_up(returning_nodes, entry_node, FILL_MIB)
         put_continuously(cluster, entry_node, keys, 6)
         if is_control:
             cluster.kill(*lost_nodes)
