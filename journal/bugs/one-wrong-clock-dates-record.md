@@ -8,6 +8,6 @@
 
 **First attempt.** A request over five minutes ahead of the earlier clock got `retry_later` in every bucket, as with a feed. That stopped all writes after a long outage in which one clock had stood still, although the caller and the other voter agree.
 
-**Cost.** A caller that shares a voter's wrong clock outvotes the right one. In a bucket with rules it can now also date a record early, by at most the shard's downtime or pause: the leader cannot tell that from one clock that is ahead.
+**Cost.** A caller that shares a voter's wrong clock outvotes the right one. In a bucket with rules it can now also date a record early, by at most the shard's downtime or pause: the leader cannot tell that from one clock that is ahead. [The record does not expire early](early-date-expires-record.md).
 
 **Tests.** `date_write_correctly_if_one_clock_is_wrong_before_or_during_an_outage` and `date_write_by_the_later_clock_if_the_shard_time_has_passed_the_earlier`.

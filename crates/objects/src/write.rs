@@ -114,7 +114,7 @@ impl ObjectMachine {
         let outcome = match request.get_write() {
             None => self.record_fence(request),
             Some(write) => {
-                let now = self.get_write_time(context, position, get_uuid_time_ms(uuid));
+                let now = self.assign_write_time(context, position, get_uuid_time_ms(uuid));
                 self.lifecycle.record_write(position, &write.mutation);
                 self.execute_write(&Evaluation { context, position, uuid, write, record, now }, rows)?
             }

@@ -273,6 +273,59 @@ fn date_a_record_by_its_request_if_one_of_two_clocks_stood_still_during_an_outag
     assert_eq!(shard.get_record("key").unwrap().modified_at.0, stopped_ms + DAY_MS);
 }
 
+/// Restarts after a downtime that one of two clocks has missed, or in which it has run ahead, and puts a record whose request
+/// ID has the earlier time. Then corrects the clocks.
+fn put_between_two_clocks(shard: &mut Shard, lag_ms: u64, lead_ms: u64) {
+    shard.advance_time(lag_ms);
+    shard.state_received_at = shard.now.monotonic;
+    shard.change_leader();
+    let true_ms = shard.now.wall_ms;
+    shard.median_clock = MedianClock::new(true_ms - lag_ms, true_ms + lead_ms);
+    let uuid = shard.generate_uuid_at(true_ms - lag_ms);
+    get_version(shard.execute_request(build_put("key", uuid, &[])));
+    assert_eq!(shard.get_record("key").unwrap().modified_at.0, true_ms - lag_ms);
+    shard.set_wall_clocks(true_ms);
+}
+
+#[test]
+fn expire_a_record_at_its_true_age_whichever_of_two_clocks_was_wrong() {
+    let rule = build_rule("", Some(4000), None);
+    for (lag_ms, lead_ms) in [(8000, 0), (200_000, 0), (DAY_MS, 0), (0, 200_000), (0, DAY_MS)] {
+        let mut shard = start_shard(false, vec![rule.clone()]);
+        put_between_two_clocks(&mut shard, lag_ms, lead_ms);
+        for tick_count in [3000, 900, 99] {
+            shard.run_ticks(tick_count);
+            shard.change_leader();
+        }
+        assert_eq!(count_rows(&shard, [RECORD_FAMILY]), [1], "lag_ms is {lag_ms}, lead_ms is {lead_ms}");
+        shard.run_ticks(4);
+        assert_eq!(count_rows(&shard, [RECORD_FAMILY]), [0], "lag_ms is {lag_ms}, lead_ms is {lead_ms}");
+    }
+}
+
+#[test]
+fn known_issue_date_a_record_by_the_wrong_one_of_two_clocks_if_its_request_id_agrees() {
+    let mut shard = start_shard(false, Vec::new());
+    shard.median_clock.latest_ms += DAY_MS;
+    let uuid = shard.generate_uuid_at(shard.now.wall_ms + DAY_MS);
+    get_version(shard.execute_request(build_put("key", uuid, &[])));
+    assert_eq!(shard.get_record("key").unwrap().modified_at.0, shard.now.wall_ms + DAY_MS);
+}
+
+#[test]
+fn expire_nothing_early_if_the_first_rule_was_set_between_two_clocks() {
+    let mut shard = start_shard(false, Vec::new());
+    shard.median_clock.latest_ms += 60_000;
+    let lifecycle_rules = vec![build_rule("", Some(100), None)];
+    submit_settings(&mut shard, BucketSettings { generation: 2, lifecycle_rules, ..Default::default() });
+    shard.run_until_idle();
+    put_between_two_clocks(&mut shard, 60_000, 0);
+    shard.run_ticks(99);
+    assert_eq!(count_rows(&shard, [RECORD_FAMILY]), [1]);
+    shard.run_ticks(4);
+    assert_eq!(count_rows(&shard, [RECORD_FAMILY]), [0]);
+}
+
 #[test]
 fn catch_up_at_once_after_a_failover_and_an_hour_after_a_restart() {
     for (downtime_ms, is_restarted, tick_count) in

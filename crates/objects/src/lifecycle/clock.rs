@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
-use zonemeta_protocol::{MonotonicTime, Timestamp};
+use zonemeta_protocol::{MonotonicTime, Timestamp, codec};
 use zonemeta_replication::MedianClock;
+
+use super::early_dates::EarlyDates;
 
 /// A difference up to this is corrected at once. Expiry waits this much longer in return.
 const MAX_CORRECTION_MS: u64 = 1000;
@@ -39,6 +41,20 @@ pub(crate) struct ClockState {
     /// How far the median has been ahead of `time_ms` throughout `step_age_ms`, or behind it if negative.
     step_ms: i64,
     step_age_ms: u64,
+    #[serde(
+        default,
+        rename = "d",
+        with = "codec::tagged_only",
+        skip_serializing_if = "EarlyDates::is_empty"
+    )]
+    pub(super) early_dates: EarlyDates,
+}
+
+impl ClockState {
+    fn correct_time(&mut self, time_ms: u64) {
+        self.early_dates.record_correction(time_ms.wrapping_sub(self.time_ms).cast_signed());
+        self.time_ms = time_ms;
+    }
 }
 
 pub(super) struct LifecycleClock {
@@ -65,7 +81,7 @@ impl LifecycleClock {
         let (state, MedianClock { earliest_ms, latest_ms, .. }) = (&mut self.state, median_clock);
         let is_known = is_median_known(median_clock);
         if state.time_ms == 0 {
-            state.time_ms = if is_known { earliest_ms } else { 0 };
+            state.correct_time(if is_known { earliest_ms } else { 0 });
             return is_known;
         }
         state.time_ms += elapsed_ms;
@@ -74,7 +90,10 @@ impl LifecycleClock {
         let step_ms = median_ms.wrapping_sub(state.time_ms).cast_signed();
         self.lag_ms = step_ms.max(0) as u64;
         if step_ms.unsigned_abs() <= MAX_CORRECTION_MS {
-            state.time_ms = median_ms;
+            state.correct_time(median_ms);
+            if latest_ms - median_ms <= MAX_CORRECTION_MS {
+                state.early_dates.confirm_errors(MAX_CORRECTION_MS);
+            }
             if is_known {
                 (state.step_ms, state.step_age_ms) = (0, 0);
             }
@@ -89,8 +108,8 @@ impl LifecycleClock {
         state.step_ms = std::cmp::min_by_key(state.step_ms, step_ms, |step_ms| step_ms.unsigned_abs());
         state.step_age_ms += elapsed_ms;
         if state.step_age_ms >= STEP_DELAY_MS {
-            let time_ms = state.time_ms.saturating_add_signed(state.step_ms);
-            *state = ClockState { time_ms, ..ClockState::default() };
+            state.correct_time(state.time_ms.saturating_add_signed(state.step_ms));
+            (state.step_ms, state.step_age_ms) = (0, 0);
         }
         has_downtime
     }
@@ -98,6 +117,17 @@ impl LifecycleClock {
     /// No new record may be older, or it would expire early after the median has stepped back and forth. 0 before the start.
     pub fn get_time(&self) -> Timestamp {
         Timestamp(self.state.time_ms)
+    }
+
+    /// Call for each write that gets `date` in a bucket with rules.
+    #[inline]
+    pub fn record_date(&mut self, date: Timestamp, median_clock: MedianClock) {
+        // Before the start, only the length of the outage bounds an error, so the absent voter's clock counts.
+        let latest_ms =
+            if self.state.time_ms == 0 { median_clock.break_tie() } else { median_clock }.latest_ms;
+        if latest_ms < u64::MAX && latest_ms > date.0 + MAX_CORRECTION_MS {
+            self.state.early_dates.record_date(date.0, self.state.time_ms, latest_ms);
+        }
     }
 
     /// Returns a time that has certainly passed, or 0.

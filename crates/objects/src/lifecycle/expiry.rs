@@ -114,7 +114,7 @@ impl ObjectMachine {
             return Ok(false);
         }
         // The later of two clocks, which are close, so that no noncurrent version expires early.
-        let now = self.get_write_time(context, position, u64::MAX);
+        let now = self.assign_write_time(context, position, u64::MAX);
         // No request ID equals the UUID, so the write stores no outcome. An import can reuse an upload's ID as a version.
         let mut unique_bytes = [u8::from(matches!(row, DueRow::Upload(_))); 10];
         unique_bytes[2..].copy_from_slice(&target.to_be_bytes());

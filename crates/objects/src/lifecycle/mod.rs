@@ -5,6 +5,7 @@
 //! applied, reads a snapshot, and expires the due rows of the other keys. A shard runs one step at a time.
 
 mod clock;
+mod early_dates;
 mod expiry;
 mod pacer;
 mod progress;
@@ -126,8 +127,8 @@ impl ObjectMachine {
 
     /// Returns the `modified_at` of a write at `position`. `request_ms` is the time in its request ID.
     #[inline]
-    pub(crate) fn get_write_time(
-        &self,
+    pub(crate) fn assign_write_time(
+        &mut self,
         context: &MachineContext<'_>,
         position: &Position,
         request_ms: u64,
@@ -138,9 +139,12 @@ impl ObjectMachine {
             u64::MAX => context.get_timestamp(),
             _ => Timestamp(request_ms.clamp(earliest_ms, latest_ms)),
         };
-        (self.lifecycle.clock.as_ref())
-            .filter(|_| self.find_rule_settings(get_bucket_id(position)).is_some())
-            .map_or(time, |clock| time.max(clock.get_time()))
+        let has_rules =
+            self.lifecycle.clock.is_some() && self.find_rule_settings(get_bucket_id(position)).is_some();
+        let Some(clock) = self.lifecycle.clock.as_mut().filter(|_| has_rules) else { return time };
+        let time = time.max(clock.get_time());
+        clock.record_date(time, context.median_clock);
+        time
     }
 
     /// Makes a pass start in time for whatever `change` makes due.
@@ -313,6 +317,7 @@ impl ObjectMachine {
             },
             cursor: self.buckets.lifecycle_progress.0[&bucket_id].pass.as_ref()?.cursor.clone(),
             now_ms: Some(self.lifecycle.get_expiry_time_ms(context)).filter(|&now_ms| now_ms > 0)?,
+            early_dates: self.lifecycle.get_clock_state()?.early_dates,
         };
         let snapshot = Arc::clone(context.engine).create_snapshot();
         context.effects.bulk_reads.push(Box::new(move |_| {

@@ -11,6 +11,7 @@ use zonemeta_protocol::{
 };
 use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageResult};
 
+use super::early_dates::EarlyDates;
 use crate::object_scan::split_bound;
 use crate::record_row::RecordRow;
 use crate::related_rows::{RelatedRows, read_preceding_version};
@@ -44,6 +45,7 @@ pub(super) struct StepRequest {
     pub rules: Vec<LifecycleRule>,
     pub cursor: Bytes,
     pub now_ms: u64,
+    pub early_dates: EarlyDates,
     pub max_expiry_count: usize,
 }
 
@@ -161,7 +163,7 @@ impl Step<'_> {
 
     /// Returns the time `age_ms` after `start_ms` if it has passed. Otherwise leaves it to a later pass.
     fn check_due(&mut self, start_ms: u64, age_ms: u64) -> Option<u64> {
-        let due_ms = start_ms.saturating_add(age_ms);
+        let due_ms = self.request.early_dates.compute_age_start_ms(start_ms).saturating_add(age_ms);
         if due_ms > self.request.now_ms {
             self.result.due_ms = self.result.due_ms.min(due_ms);
         }
