@@ -310,7 +310,7 @@ impl ObjectMachine {
         }
         self.complete_descriptor_rows();
         self.advance_count(context);
-        self.request_quota_checks(context, false);
+        self.request_quota_checks(context);
         if let LoadState::Loading(requests) = std::mem::replace(&mut self.load_state, LoadState::Loaded) {
             for (reply_id, request) in requests {
                 self.dispatch_request(context, reply_id, request)?;

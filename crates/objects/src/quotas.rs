@@ -40,7 +40,7 @@ pub(crate) struct StripeShare {
     quota: Quota,
     total_amounts: [i128; 2],
     /// For each limit, the stripe's lowest amount if the total has reached it, and otherwise its highest. `None` if the
-    /// shard has split since the check read it.
+    /// shard has split since the check read it, or has revoked the share.
     bounds: Option<[i128; 2]>,
 }
 
@@ -169,16 +169,27 @@ impl ObjectMachine {
         }
     }
 
-    /// Requests a check of each bucket that needs one, or with `is_forced` of each that has a quota.
-    pub(crate) fn request_quota_checks(&mut self, context: &MachineContext<'_>, is_forced: bool) {
-        let quotas = self
-            .buckets
+    fn list_quotas(&self) -> Vec<(Quota, BucketLayout)> {
+        self.buckets
             .iter_descriptors(BucketId(0))
-            .filter_map(|(bucket_id, _)| self.find_quota(bucket_id));
-        for (quota, layout) in Vec::from_iter(quotas) {
-            if is_forced || self.needs_quota_check(quota, layout) {
+            .filter_map(|(bucket_id, _)| self.find_quota(bucket_id))
+            .collect()
+    }
+
+    /// Requests a check of each bucket that needs one.
+    pub(crate) fn request_quota_checks(&mut self, context: &MachineContext<'_>) {
+        for (quota, layout) in self.list_quotas() {
+            if self.needs_quota_check(quota, layout) {
                 self.request_quota_check(context, layout);
             }
+        }
+    }
+
+    /// Call before a count finishes. A recovered shard can have shares of an earlier check than the other shards.
+    pub(crate) fn revoke_all_shares(&mut self) {
+        for (quota, layout) in self.list_quotas() {
+            self.revoke_shares(quota, layout);
+            self.seal_full_proposal();
         }
     }
 
@@ -287,9 +298,9 @@ impl ObjectMachine {
         let Some((quota, layout)) = self.find_quota(bucket_id) else {
             return context.effects.responses.push((reply_id, Ok(Reply::Done)));
         };
-        if self.build_shard_quota(bucket_id).is_some_and(|stored| {
-            stored.last_check_id < verdict.check_id && stored.generation == verdict.shard_generation
-        }) {
+        let stored = self.build_shard_quota(bucket_id).expect("the bucket has a quota");
+        let is_newer = stored.last_check_id < verdict.check_id;
+        if is_newer && stored.generation == verdict.shard_generation {
             self.divide_verdict(layout, &verdict);
             let table = &mut self.buckets.quotas;
             table.verdict_times.insert(bucket_id, context.now.monotonic);
@@ -298,6 +309,10 @@ impl ObjectMachine {
                 let check = RequestedCheck { requested_at: context.now.monotonic, sent_at };
                 self.buckets.quotas.requested_checks.insert(bucket_id, check);
             }
+        } else if is_newer {
+            // Other shards may have stored it, and their shares do not add up with this one's.
+            self.revoke_shares(quota, layout);
+            self.request_quota_check(context, layout);
         }
         let reply = Reply::ShardUsage(Box::new(self.build_shard_usage(layout)));
         let answer = Sequenced { value: Ok(reply), sequence: self.pipeline.get_last_sequence() };
@@ -323,6 +338,17 @@ impl ObjectMachine {
             let bounds = (verdict.shard_range == self.range)
                 .then(|| [0, 1].map(|index| amounts[index] + margins[index]));
             let share = StripeShare { check_id, quota, total_amounts, bounds };
+            self.write_share_row(stripe_id, &self.range.start.clone(), &share);
+            self.buckets.quotas.shares.insert(stripe_id, share);
+        }
+    }
+
+    /// Makes this leader and every later one need a check.
+    fn revoke_shares(&mut self, quota: Quota, layout: BucketLayout) {
+        for stripe_id in self.list_stripe_ids(layout) {
+            let share = self.buckets.quotas.shares.remove(&stripe_id);
+            let share =
+                StripeShare { bounds: None, ..share.unwrap_or(StripeShare { quota, ..Default::default() }) };
             self.write_share_row(stripe_id, &self.range.start.clone(), &share);
             self.buckets.quotas.shares.insert(stripe_id, share);
         }

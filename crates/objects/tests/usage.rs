@@ -132,10 +132,15 @@ fn requests_check(shard: &mut Shard) -> bool {
 
 /// Runs a check of a bucket that has only this shard.
 fn run_check(shard: &mut Shard) {
+    let verdict = build_verdict(shard);
+    send_command(shard, BucketCommand::StoreQuotaVerdict(Box::new(verdict))).unwrap();
+}
+
+fn build_verdict(shard: &mut Shard) -> QuotaVerdict {
     let usage = fetch_shard_usage(shard);
     let (ShardQuota { quota, last_check_id, generation, .. }, amounts) =
         (usage.quota.unwrap(), usage.counters.unwrap().get_quota_amounts());
-    let verdict = QuotaVerdict {
+    QuotaVerdict {
         check_id: (last_check_id.0 + 1, 0),
         quota: quota.0,
         total_amounts: amounts,
@@ -143,8 +148,7 @@ fn run_check(shard: &mut Shard) {
         shard_generation: generation,
         shard_amounts: amounts,
         shard_range: usage.range,
-    };
-    send_command(shard, BucketCommand::StoreQuotaVerdict(Box::new(verdict))).unwrap();
+    }
 }
 
 fn is_quota_exceeded(answer: Answer) -> bool {
@@ -202,4 +206,43 @@ fn accept_writes_once_the_quota_is_raised_or_the_usage_is_unknown() {
     get_version(put_sized_object(&mut shard, "c", 1));
     run_check(&mut shard);
     assert!(is_quota_exceeded(put_sized_object(&mut shard, "d", 1)));
+}
+
+/// The other shards of the bucket may have stored that verdict.
+#[test]
+fn request_a_check_after_ignoring_the_newest_verdict() {
+    for (has_share, changes_leader) in [(true, false), (true, true), (false, true)] {
+        let (mut shard, quota) = (Shard::new(), Quota { max_objects: None, max_bytes: Some(1000) });
+        set_quota(&mut shard, 1, quota);
+        if has_share {
+            run_check(&mut shard);
+        }
+        let verdict = build_verdict(&mut shard);
+        set_quota(&mut shard, 2, quota);
+        assert!(!requests_check(&mut shard));
+        send_command(&mut shard, BucketCommand::StoreQuotaVerdict(Box::new(verdict))).unwrap();
+        if changes_leader {
+            shard.change_leader();
+            fetch_shard_usage(&mut shard);
+        }
+        assert!(requests_check(&mut shard), "has_share is {has_share}, changes_leader is {changes_leader}");
+        run_check(&mut shard);
+        assert!(!requests_check(&mut shard));
+    }
+}
+
+#[test]
+fn request_a_check_after_a_new_count_and_a_leader_change() {
+    let mut shard = Shard::new();
+    set_quota(&mut shard, 1, Quota { max_objects: None, max_bytes: Some(1000) });
+    run_check(&mut shard);
+    let epoch = RecoveryEpoch::from_version(3 << 45);
+    shard.execute_request(ShardRequest::EnterEpoch { position: LAYOUT.locate_key("a"), epoch }).unwrap();
+    send_command(&mut shard, BucketCommand::GetUsage { min_count_era: epoch.get_era() }).unwrap();
+    shard.run_ticks(2);
+    shard.change_leader();
+    assert_eq!(fetch_shard_usage(&mut shard).count_era, epoch.get_era());
+    assert!(requests_check(&mut shard));
+    run_check(&mut shard);
+    assert!(!requests_check(&mut shard));
 }

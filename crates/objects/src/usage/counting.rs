@@ -119,6 +119,10 @@ impl ObjectMachine {
 
     /// `sums` is `None` if the page has met a damaged block. Each tick then repeats it, until the block is repaired.
     pub(crate) fn handle_count_page(&mut self, context: &mut MachineContext<'_>, sums: Option<StripeSums>) {
+        let is_finished = sums.as_ref().is_some_and(|sums| sums.reached >= self.range.end);
+        if is_finished {
+            self.revoke_all_shares();
+        }
         let table = &mut self.buckets.usage;
         let count = table.count.as_mut().expect("a page belongs to a count");
         count.is_reading = false;
@@ -138,13 +142,12 @@ impl ObjectMachine {
                 table.changed_stripes.push(stripe_id);
             }
         }
-        let is_finished = reached >= self.range.end;
         count.progress.cursor = (!is_finished).then_some(reached);
         stripes.into_iter().for_each(|(stripe_id, counters)| table.add_counters(stripe_id, counters));
         self.write_count_progress(&self.range.start.clone());
         self.seal_full_proposal();
         if is_finished {
-            self.request_quota_checks(context, true);
+            self.request_quota_checks(context);
         }
         self.advance_count(context);
     }
