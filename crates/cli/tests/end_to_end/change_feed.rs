@@ -204,3 +204,36 @@ async fn reach_the_end_cursor_only_after_the_last_change() {
         }
     }
 }
+
+#[test]
+fn print_the_changes_of_every_bucket_of_a_name_in_order() {
+    let cluster = get_shared_cluster();
+    let (client, bucket) = (cluster.connect_http(0), generate_bucket_name());
+    let run_command = |options: &str| {
+        let output = run_line(&cluster, format!("changes {bucket} {options}").trim_end()).expect_success();
+        let pages = Vec::from_iter(output.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+        let changes = pages.iter().flat_map(|page| get_array(&page["changes"]));
+        let keys = String::from_iter(changes.map(|change| get_string(&change["key"])));
+        (keys, get_string(&pages.last().unwrap()["cursor"]))
+    };
+    let (mut start_time, mut cursor) = (String::new(), String::new());
+    for (key, change_retention_s) in [("a", 0), ("b", 3600), ("c", 3600), ("d", 3600)] {
+        let request = json!({"bucket": bucket, "stripe_count": 2, "change_retention_s": change_retention_s});
+        client.call_operation("create_bucket", request).expect_success();
+        client.put_object(&bucket, key, json!({})).expect_version();
+        if key == "a" {
+            start_time = get_string(&client.get_object(&bucket, key).expect_success()["modified_at"]);
+        } else if key == "b" {
+            cursor = run_command("").1;
+        }
+        client.delete_object(&bucket, key, json!({})).expect_version();
+        if key != "d" {
+            client.call_operation("delete_bucket", json!({"bucket": bucket})).expect_success();
+        }
+    }
+    let (keys, last_cursor) = run_command("");
+    assert_eq!(keys, "bbccdd");
+    assert_eq!(run_command(&format!("--start-time {start_time}")).0, "bbccdd");
+    assert_eq!(run_command(&format!("--cursor {cursor}")).0, "bccdd");
+    assert_eq!(run_command(&format!("--cursor {last_cursor}")).0, "");
+}

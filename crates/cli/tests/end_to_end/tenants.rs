@@ -578,3 +578,25 @@ async fn change_nothing_in_a_denied_command() {
     }
     assert_eq!(read_inventory(), expected);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn known_issue_print_only_the_newest_bucket_of_a_name_for_a_limited_credential() {
+    let cluster = TlsCluster::start().await;
+    let administrator = cluster.connect_http("administrator", 0).await;
+    administrator.delete_object("own", "key", json!({})).expect_success();
+    administrator.call_operation("delete_bucket", json!({"bucket": "own"})).expect_success();
+    let request = json!({"bucket": "own", "change_retention_s": 3600});
+    administrator.call_operation("create_bucket", request).expect_success();
+    administrator.put_object("own", "key", json!({})).expect_success();
+    cluster.run_admin("credential update web --bucket own").expect_success();
+    for server_index in [0, 1] {
+        let output = cluster.run_cli("administrator", server_index, "changes own").expect_success();
+        assert_eq!(output.lines().count(), 4);
+        // Until the update reaches the server, the credential has only the deleted bucket.
+        let output = wait_until(|| {
+            let output = cluster.run_cli("credential-web", server_index, "changes own");
+            if output.exit_code == Some(0) { Ok(output.expect_success()) } else { Err(format!("{output:?}")) }
+        });
+        assert_eq!(output.lines().count(), 1);
+    }
+}
