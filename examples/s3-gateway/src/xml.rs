@@ -23,6 +23,9 @@ const CONTAINER_NAMES: &[&str] = &[
     "Rule",
 ];
 
+/// The supported elements that hold an integer.
+const INTEGER_NAMES: &[&str] = &["Days", "DaysAfterInitiation", "NoncurrentDays", "PartNumber"];
+
 /// The extension of a request whose body is not an object's content.
 #[derive(Clone)]
 pub struct XmlBody(Bytes);
@@ -58,6 +61,13 @@ impl XmlBody {
                             NotImplemented,
                             "{operation} does not support the element {name:?}; expected one of {supported_names:?}"
                         ));
+                    }
+                    if INTEGER_NAMES.contains(&&*name) {
+                        let text = reader
+                            .read_text(element.name())
+                            .map_err(|error| s3_error!(MalformedXML, "{error}"))?;
+                        check_integer(&name, &String::from_utf8_lossy(&text))?;
+                        (depth, is_in_container) = (depth - 1, true);
                     }
                 }
                 Event::End(_) => (depth, is_in_key, is_in_container) = (depth - 1, false, true),
@@ -120,6 +130,12 @@ impl XmlBody {
             _ => Err(s3_error!(NotImplemented, "the encoding of the body is {encoding:?}; expected UTF-8")),
         }
     }
+}
+
+/// s3s parses only the leading digits, so `<Days>1,000</Days>` would be one day.
+fn check_integer(name: &str, text: &str) -> S3Result<()> {
+    let result = text.trim_ascii_end().parse::<i32>();
+    result.map(drop).map_err(|_| s3_error!(MalformedXML, "{name} is {text:?}; expected an integer"))
 }
 
 /// s3s skips attributes, so `<Filter Prefix="logs/"/>` would select every key.

@@ -105,6 +105,24 @@ def test_rule_with_malformed_filter_is_not_stored(gateway, element, expected_sta
     assert send_request(gateway, "GET", path)[0] == (200 if expected_status == 200 else 404)
 
 
+@pytest.mark.parametrize(
+    ("days", "expected_status"), [("1,000", 400), ("1e3", 400), ("10 000", 400), ("1.5", 400), ("1000", 200)]
+)
+@pytest.mark.parametrize(
+    ("action", "name"),
+    [
+        ("Expiration", "Days"),
+        ("NoncurrentVersionExpiration", "NoncurrentDays"),
+        ("AbortIncompleteMultipartUpload", "DaysAfterInitiation"),
+    ],
+)
+def test_rule_with_malformed_age_is_not_stored(gateway, action, name, days, expected_status):
+    rule = f"<Rule><Filter/><{action}><{name}>{days}</{name}></{action}><Status>Enabled</Status></Rule>"
+    path, body = f"/{gateway.create_bucket()}?lifecycle", f"<LifecycleConfiguration>{rule}</LifecycleConfiguration>"
+    assert send_request(gateway, "PUT", path, body=body.encode("utf-8-sig"))[0] == expected_status
+    assert send_request(gateway, "GET", path)[0] == (200 if expected_status == 200 else 404)
+
+
 def test_bucket_with_tags_is_not_created(gateway):
     tags = b"<Tags><Tag><Key>name</Key><Value>value</Value></Tag></Tags>"
     body = b"<CreateBucketConfiguration>" + tags + b"</CreateBucketConfiguration>"
