@@ -32,6 +32,7 @@ def client(cluster):
         {"locations": ""},
         # Its Base64 form is "aaaa", which is hexadecimal too.
         {"locations": [zonemeta.Location(4, b"i\xa6\x9a")]},
+        {"locations": [zonemeta.Location(None, "a1")]},
         {"size": None},
         {"key": b"key"},
         {"metadata": {"owner": b"alice"}},

@@ -29,6 +29,9 @@ def copy_fields(fields: Mapping[Any, Any]) -> dict[str, Any]:
 
 
 def copy_value(name: str, value: Any) -> Any:
+    # gRPC would send 0, which names another volume.
+    if isinstance(value, Location) and value.volume_id is None:
+        raise TypeError(f"a volume_id in {name} is None; expected an int")
     # A record can have thousands.
     if type(value) is Location and SCALAR_TYPES.issuperset(map(type, msgspec.structs.astuple(value))):
         return value
