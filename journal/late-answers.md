@@ -60,8 +60,7 @@ Real processes on four cores of a busy machine, one run each unless stated. The 
 | Syncs of 700 ms on all survivors: a zone's loss, then a second failure (two runs) | 9.3 and 9.9 s | 4.7 s, and 4.4 to 5.4 s |
 | Then a pause of 2 s of a third node (two runs) | 10.4 and 12.2 s, at 600 ms | **10.3 and 13.1 s** |
 
-The last case is open. In the one run with logs, the paused leader stepped down as it resumed, and won the next term 7.5 s later. The cause is not established.
-By reading, its first timeout then includes two syncs of 1.5 s, and jitter.
+The last case had [another cause](bugs/only-voter-waits-for-election.md).
 
 ## Mechanisms that stay
 
@@ -73,3 +72,16 @@ These seemed to compensate only for failing elections. By reading, each has anot
 | `MAX_QUEUEING_DELAY` | A transfer between the last two voters still pauses the shard for four round trips |
 | `is_leader_returning` | It avoids an election when a jump of the round trip makes every peer fail once. It now applies only to a supported leader |
 | No standbys in the zone of a live, lossy voter | That zone may drop the large packets that its idle nodes would receive |
+
+## Review
+
+An independent model-run review compared the safety argument with the code, raft-rs 0.7 included, and found no violation. It considered standbys, joint configurations, restored disks and members on release 0.4.0.
+
+- Only votes of the candidate's term elect it, and they are tallied against its latest applied membership. Every path that changes its log first makes it a follower.
+- The rollback check bounds a restored voter by terms, not by time, so a longer candidacy adds no second vote.
+- Two statements were wrong or incomplete, both about liveness. A standby's pre-vote did wait for syncs, which is [fixed](bugs/only-voter-waits-for-election.md). A member on an earlier release lets its pre-vote overtake its vote, so a slow sync there can still fail a term.
+- A refused pre-vote with a later commit index can be recorded before a buffered vote of the same member. That fails at most this term.
+
+Four recorded histories on 6 and 9 real processes, one with three nodes on 0.4.0, had no wrong answer and no lost write. Their faults were lossy, throttled and slow nodes beside a zone's loss, drained nodes with standbys that were switched off, and
+four impaired nodes during moves, splits and restored disks. With a zone down, every shard was writable 1.3 s after a 14 s cut of TCP between the other two (one run).
+With a zone down and one survivor's TCP limited to 800 kbit/s, shards had gaps of up to 13 s (one run).

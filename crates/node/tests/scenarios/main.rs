@@ -31,6 +31,7 @@ mod load;
 mod map_sync;
 mod migrations;
 mod moves;
+mod only_voter;
 mod peer_links;
 mod preference;
 mod quorum_recovery;

@@ -21,7 +21,7 @@ pub(crate) use self::messages::{StandbyAppend, StandbyResponse};
 pub(crate) use self::search::ZoneSearch;
 pub use self::voter::{Standby, StandbyHeader};
 use crate::membership::Membership;
-use crate::message::Body;
+use crate::message::{Body, Kind};
 use crate::retry::MAX_RETRY_INTERVAL;
 use crate::rollback::{LocalVoter, ReplicaKey};
 use crate::{ReplicaContext, ReplicaId, ShardMessage};
@@ -62,10 +62,20 @@ impl Standbys {
         }
         let Some(body) = reply else { return self.handle_first_append(context, (shard_id, to)) };
         let reply = ShardMessage { shard_id, from: to, to: from, body };
-        match self.unsynced_write_number {
+        match self.unsynced_write_number.filter(|_| self.needs_sync(&reply)) {
             Some(write_number) => self.unsynced_replies.push_back((write_number, reply)),
             None => context.send_message(reply),
         }
+    }
+
+    /// A pre-vote promises nothing. It waits only behind a vote of its shard, whose candidate would leave its term.
+    fn needs_sync(&self, reply: &ShardMessage) -> bool {
+        let has_kind =
+            |reply: &ShardMessage, kind| matches!(&reply.body, Body::Raft(message) if message.kind == kind);
+        !has_kind(reply, Kind::PreVoteResponse)
+            || self.unsynced_replies.iter().any(|(_, earlier)| {
+                earlier.shard_id == reply.shard_id && has_kind(earlier, Kind::VoteResponse)
+            })
     }
 
     fn handle_first_append(&mut self, context: &mut ReplicaContext, key: ReplicaKey) {

@@ -348,12 +348,17 @@ impl Replica {
         self.update_member_states(context);
         let mut count = self.count_campaigns();
         // Without a leader, an unsynced write is a vote in an election that is still in progress.
-        if self.unsynced.is_empty() || self.raft.has_leader() {
+        if self.unsynced.is_empty() || self.raft.has_leader() || self.is_without_live_candidate(context) {
             self.request_pre_votes(context);
             count += 1;
             self.check_membership_with_learners(context);
         }
         self.schedule_campaign(context, count);
+    }
+
+    /// Whether no election can be in progress, because this replica is no candidate and no other voter is live.
+    fn is_without_live_candidate(&self, context: &ReplicaContext) -> bool {
+        self.raft.get_role() != RaftRole::Candidate && self.iter_live_voters(context).next().is_none()
     }
 
     /// A candidate keeps its role, and so still counts the votes of its term.
@@ -403,7 +408,12 @@ impl Replica {
             return compute_backoff(CAMPAIGN_TIMEOUT, attempt_count) + 2 * round_trip;
         }
         let attempt_count = attempt_count.max(self.election.failed_term_count);
-        compute_backoff(CAMPAIGN_TIMEOUT, attempt_count) + self.estimate_election_time(context)
+        let backoff = compute_backoff(CAMPAIGN_TIMEOUT, attempt_count);
+        if self.is_without_live_candidate(context) {
+            backoff
+        } else {
+            backoff + self.estimate_election_time(context)
+        }
     }
 
     /// Covers the live quorum members. One without support counts only if every quorum needs such a member.
