@@ -25,3 +25,13 @@ A peer also withholds support from a node that has been congested for 1 s with a
 - A leader that has ordered a transfer serves nothing again in that term, whatever allowed the order. The target needs the votes of a quorum.
 - A standby joins without a binding only if its node withholds support. It then promises nothing, and counts toward no lease.
 - Withholding support never shortens a promise: the epoch lasts until the last one has expired.
+
+## Review
+
+An independent model-run review compared these arguments with every caller of `is_serving`, and found no violation. [Its runs on real processes](late-answers.md#review) cover this change too.
+
+- Reads still need a round that began after the request. `is_recently_confirmed` only enables ticks, proposals, transfers and reports.
+- A deposed leader's transfer starts a term that the new leader may already have. It ends only bindings to earlier terms, and gets no second vote.
+- The leader infers that a standby's node withholds support from its own impaired network and the missing support. A wrong inference costs only the lease.
+- A drained node must find itself in `drained_nodes` to take a standby, because an emptied node may be removed at any time. Release 0.3.0 drops that list, so the node then refuses, which is safe.
+  Simulator seed 852 at `b9a7ab28` expected standbys there while half of all answers lost the list, and four attempts in a row were refused. That phase now runs without old programs, at either cluster version.

@@ -35,7 +35,7 @@ impl World {
     /// Returns whether a message passes a program of the previous release, which drops its newer fields.
     fn draw_old_program(&mut self) -> bool {
         let is_mixed = self.scenario.upgrade_time.is_some_and(|time| self.get_time() < time);
-        is_mixed && self.is_injecting_faults() && self.random.draw_bool(0.5)
+        is_mixed && !self.excludes_old_programs && self.is_injecting_faults() && self.random.draw_bool(0.5)
     }
 
     /// Messages on the hot path skip the encoding, which would take much of a run's time.

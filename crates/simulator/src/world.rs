@@ -73,6 +73,8 @@ pub struct World {
     pub faults_end_time: Nanos,
     /// When the latest check of the zone outage found a serving leader in every shard, before it waited for commits.
     pub service_confirmed_at: Nanos,
+    /// While set, no message passes a program of the previous release.
+    pub excludes_old_programs: bool,
     pub faults: Counters,
     pub activity: Counters,
     event_count: u64,
@@ -110,6 +112,7 @@ impl World {
             waits: WaitCauses::default(),
             faults_end_time: scenario.faults_start_time + scenario.faults_duration,
             service_confirmed_at: 0,
+            excludes_old_programs: false,
             faults: Counters::default(),
             activity: Counters::default(),
             event_count: 0,

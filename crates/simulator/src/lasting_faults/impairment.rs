@@ -58,10 +58,14 @@ impl World {
         let end_time = if is_active { Nanos::MAX / 2 } else { self.get_time() };
         match impairment {
             Impairment::SlowDisk => self.machines[node].conditions.disk_slow_until = end_time,
-            Impairment::Drain => self.operator.request_change(ClusterChange::SetNodeMode {
-                node_ids: vec![get_node_id(node)],
-                mode: if is_active { NodeMode::Drained } else { NodeMode::Active },
-            }),
+            Impairment::Drain => {
+                // Release 0.3.0 drops `drained_nodes`, without which a drained node must refuse standbys.
+                self.excludes_old_programs = is_active;
+                self.operator.request_change(ClusterChange::SetNodeMode {
+                    node_ids: vec![get_node_id(node)],
+                    mode: if is_active { NodeMode::Drained } else { NodeMode::Active },
+                })
+            }
             Impairment::HeartbeatLoss if is_active => self.schedule_heartbeat_losses(node),
             Impairment::HeartbeatLoss => {}
         }
