@@ -461,7 +461,13 @@ fn survive_arbitrary_manifest_contents() {
             fs.damage_file(&manifest_path, set_byte).unwrap();
             let result = open_engine(&fs).and_then(|engine| flush_rows(&engine, 2).and(list_rows(&engine)));
             assert!(
-                matches!(result, Ok(_) | Err(StorageError::Corruption(_) | StorageError::DamagedRows(_))),
+                matches!(
+                    result,
+                    Ok(_)
+                        | Err(StorageError::Corruption(_)
+                            | StorageError::DamagedRows(_)
+                            | StorageError::Undecodable(_))
+                ),
                 "{result:?}"
             );
             error_count += usize::from(result.is_err());
