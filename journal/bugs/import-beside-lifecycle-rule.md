@@ -10,6 +10,6 @@
 
 The same test noted that a version deleted before versioning could return as a noncurrent one. The tombstone now refuses that import too.
 
-**Cost.** Repeating the import of an expired record is refused at once if its bytes are garbage, where it used to be skipped for one outcome retention. `restore_deleted` still ignores these tombstones.
+**Cost.** Repeating the import of an expired record is refused at once if its bytes are garbage, where it used to be skipped for one outcome retention.
 
 **Tests.** [`rules.rs`](../../crates/objects/tests/imports/rules.rs).

@@ -13,6 +13,10 @@ So an import into an existing bucket, and a restore of a bucket that a recovery 
 
 **Cost.** A write whose ID predates the import gets `request_expired`. An import into an existing bucket waits 0.5 s for the writes in flight.
 
-**Not covered.** `import_object` alone, an existing bucket at cluster version 6, and an ID that was ahead of the clock by more than the time until the restore.
+**`import_object` alone.** A second model-run test added a rule that needs no descriptor: while an imported record is current, the key's IDs up to 0.5 s after its `modified_at` are `expired`. Without that margin, 29 of 500 lookups still got `not_committed`.
+That misses a noncurrent version and a later revision, because a lookup reads only the record, and a revision has no time. Raising the descriptor's time with each import was rejected without a trial:
+it would refuse the delayed writes of all other keys, and would reach only the shards with an import. `known_issue_deny_the_put_of_an_imported_version_that_is_no_longer_current` shows the remainder.
+
+**Not covered.** A node of an earlier release, an existing bucket at cluster version 6, and an ID that was ahead of the clock by more than the time until the restore.
 
 **Tests.** [`migrations.rs`](../../crates/cli/tests/end_to_end/restore/migrations.rs) and `restore_into_buckets_whose_deletion_a_recovery_has_lost`.

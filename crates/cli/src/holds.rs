@@ -6,7 +6,7 @@ use zonemeta_protocol::{
     CreateGarbageHold, Error, GarbageHold, HoldRequest, HoldState, MAX_HOLD_DURATION_S, Output,
 };
 
-use crate::backup::RESTORE_HOLD_PREFIX;
+use crate::backup::{RESTORE_HOLD_PREFIX, record_retirement};
 use crate::output::{format_table_with_header, print_notice};
 use crate::session::Session;
 
@@ -61,6 +61,9 @@ pub async fn run_hold_command(session: &Session, command: HoldCommand) -> Result
                     && hold.expires_at.0 > hold.created_at.0 + MIN_PERMANENT_HOLD_MS
                     && hold.state != HoldState::Released
             });
+            if !holds.is_empty() {
+                record_retirement(session).await?;
+            }
             for (released_count, hold) in holds.iter().enumerate() {
                 client.release_garbage_hold(hold.hold_id).await.inspect_err(|_| {
                     print_notice(format_args!(

@@ -35,6 +35,25 @@ pub(crate) fn has_later_outcome(
     Ok(has_outcome(OUTCOME_FAMILY)? || has_outcome(GARBAGE_FAMILY)? == stamp.is_none())
 }
 
+/// Whether a request has been assigned a version above `last_revision`. With versioning, only its outcome shows the deletion
+/// of a version.
+pub(crate) fn has_later_version(
+    reader: &dyn RowReader,
+    position: &Position,
+    last_revision: u64,
+) -> StorageResult<bool> {
+    let mut is_found = false;
+    for family in [OUTCOME_FAMILY, GARBAGE_FAMILY] {
+        rows::visit_key_rows(reader, family, position, |key, value| {
+            is_found |= matches!(rows::decode_outcome(value)?.outcome,
+                WriteOutcome::Committed { version, .. } | WriteOutcome::MarkerDeleted { version } if version > last_revision)
+                && rows::is_request_uuid(rows::decode_outcome_key_uuid(key)?);
+            Ok(!is_found)
+        })?;
+    }
+    Ok(is_found)
+}
+
 impl Evaluation<'_> {
     /// `related` is present if [`RelatedRows::is_needed`].
     pub(crate) fn is_condition_met(&self, related: Option<&RelatedRows>) -> StorageResult<bool> {

@@ -125,6 +125,8 @@ impl ObjectMachine {
             (decode_row(related.version.as_ref())?, decode_row(related.newest_versions.first())?);
         if let (None, Some(marker)) = (&evaluation.record, &newest_history)
             && rows::find_expired_version(marker.uuid).is_some_and(|version| version < record.version)
+            // The bucket's own export has that marker itself.
+            && !(import.is_delete_marker && marker.packed.stamp.version == record.version)
             && let preceding = decode_row(related.newest_versions.get(1))?
             && preceding
                 .as_ref()

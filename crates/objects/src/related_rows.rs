@@ -6,7 +6,7 @@ use zonemeta_protocol::limits::MAX_PART_COUNT;
 use zonemeta_protocol::{Condition, Mutation, Part, Position, Relocation, codec, estimate_location_bytes};
 use zonemeta_storage::{RowReader, StorageResult};
 
-use crate::conditions::has_later_outcome;
+use crate::conditions::{has_later_outcome, has_later_version};
 use crate::imports::Removals;
 use crate::lookup::KeyWrite;
 use crate::record_row::decode_row;
@@ -104,6 +104,8 @@ impl RelatedRows {
                 related.has_later_outcome =
                     has_later_outcome(reader, position, decode_row(record)?, last_revision)?;
             }
+            related.has_later_outcome |=
+                write.is_versioned && has_later_version(reader, position, last_revision)?;
         }
         if let Mutation::Import(import) = &write.mutation
             && !import.restore_deleted

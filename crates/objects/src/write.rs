@@ -17,6 +17,9 @@ use crate::related_rows::RelatedRows;
 use crate::rows::StoredOutcome;
 use crate::validation::{get_bucket_id, validate_import};
 
+/// How far the `modified_at` of an imported record can be behind the request ID of its write in the source.
+const MAX_IMPORTED_DATE_LAG_MS: u64 = 500;
+
 /// The hint is the interval between two grants.
 const SPACE_GRANT_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 50 };
 
@@ -76,7 +79,8 @@ impl ObjectMachine {
             }
             None => rows.outcome,
         };
-        if let Some(sequence) = self.find_restore_expiry(request)
+        if let Some(sequence) =
+            self.find_restore_expiry(context, request, record.as_ref(), rows.record.sequence)
             && !recorded.is_some_and(|recorded| {
                 matches!(
                     recorded.value.outcome,
@@ -177,15 +181,31 @@ impl ObjectMachine {
         }
     }
 
-    /// Returns the proposal that has stored [`zonemeta_protocol::BucketDescriptor::restored_at`], if `request` is earlier.
+    /// Returns the proposal that has stored [`zonemeta_protocol::BucketDescriptor::restored_at`] or an imported `record`, if
+    /// `request` is earlier, so that another cluster can have committed it.
     /// An import needs no outcome to take effect only once.
     #[inline]
-    fn find_restore_expiry(&self, request: &KeyRequest) -> Option<Sequence> {
-        let bucket_id = get_bucket_id(&request.position);
+    fn find_restore_expiry(
+        &self,
+        context: &MachineContext<'_>,
+        request: &KeyRequest,
+        record: Option<&RecordRow<'_>>,
+        record_sequence: Sequence,
+    ) -> Option<Sequence> {
+        let (bucket_id, request_ms) = (get_bucket_id(&request.position), get_uuid_time_ms(request.uuid));
+        if request.get_write().is_some_and(|write| matches!(write.mutation, Mutation::Import(_))) {
+            return None;
+        }
+        // A record that is dated in the present or the future must not block the key's writes.
+        let times_ms = request_ms..context.median_clock.latest_ms;
+        if record.is_some_and(|row| {
+            times_ms.contains(&row.packed.stamp.modified_at.0.saturating_add(MAX_IMPORTED_DATE_LAG_MS))
+                && row.is_imported()
+        }) {
+            return Some(record_sequence);
+        }
         let restored_at = self.buckets.find_descriptor(bucket_id)?.restored_at?;
-        (get_uuid_time_ms(request.uuid) < restored_at.0
-            && !request.get_write().is_some_and(|write| matches!(write.mutation, Mutation::Import(_))))
-        .then(|| self.buckets.get_change_sequence(bucket_id))
+        (request_ms < restored_at.0).then(|| self.buckets.get_change_sequence(bucket_id))
     }
 
     /// Waits until a horizon above `uuid` is committed. Otherwise the next leader could accept the ID.

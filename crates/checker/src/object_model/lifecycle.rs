@@ -86,6 +86,7 @@ impl LifecycleExpectation<'_> {
                 (change.version, latest_version) == (marker, Some(marker))
                     && changes.get(index + 1).is_some_and(|next| {
                         next.version > expired
+                            && !(next.is_delete_marker && next.version == marker)
                             && steps.iter().any(|step| {
                                 is_caused_by(next, step)
                                     && matches!(

@@ -55,17 +55,22 @@ fn is_record_restored(expected: &Record, restored: &Record, changes: &[&Change],
         own_changes.filter_map(find_relocation).next_back().unwrap_or(&expected.content.locations);
     let mut normalized = Record { revision: expected.revision, ..restored.clone() };
     let locations = std::mem::replace(&mut normalized.content.locations, expected.content.locations.clone());
-    let is_moved =
-        |location| after_removal.iter().filter_map(find_relocation).any(|moved| moved.contains(location));
-    let is_shared = |location| {
-        let others = changes.iter().filter(|change| change.version != expected.version);
-        others
-            .filter_map(|change| change.record.as_ref())
-            .any(|record| record.content.locations.contains(location))
-    };
-    let is_partly_moved = locations.iter().any(is_moved)
-        && locations.iter().all(|location| last_locations.contains(location) || is_moved(location))
-        && last_locations.iter().all(|location| locations.contains(location) || is_shared(location));
+    // What the relocations have released and added, if they have released one of this version's locations.
+    let (mut released, mut added) = (Vec::new(), Vec::new());
+    for (index, change) in changes.iter().enumerate().skip(changes.len() - after_removal.len()) {
+        let mut own_changes =
+            changes[..index].iter().rev().filter(|earlier| earlier.version == change.version);
+        let before = own_changes.find_map(|earlier| Some(&earlier.record.as_ref()?.content.locations));
+        let Some((before, after)) = before.zip(find_relocation(change)) else { continue };
+        let removed = before.iter().filter(|location| !after.contains(location));
+        if removed.clone().any(|location| last_locations.contains(location) || added.contains(&location)) {
+            released.extend(removed);
+            added.extend(after.iter().filter(|location| !before.contains(location)));
+        }
+    }
+    let is_partly_moved = locations.iter().any(|location| added.contains(&location))
+        && locations.iter().all(|location| last_locations.contains(location) || added.contains(&location))
+        && last_locations.iter().all(|location| locations.contains(location) || released.contains(&location));
     normalized == *expected
         && restored.revision >= expected.revision
         && (is_partly_moved

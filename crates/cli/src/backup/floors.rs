@@ -27,14 +27,14 @@ pub struct SourceArguments {
 }
 
 /// The cluster that an export was read from.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Source {
     #[serde(with = "zonemeta_server::quoted_id")]
     pub cluster_id: ClusterId,
     /// Where the export found that cluster's inventory.
     #[serde(skip_serializing_if = "Option::is_none")]
-    inventory: Option<String>,
+    pub inventory: Option<String>,
 }
 
 impl Source {
@@ -53,6 +53,13 @@ impl Source {
     fn find_inventory(&self, path: &Path) -> Option<Inventory> {
         let inventory = path.is_file().then(|| Inventory::load(path))?.ok()?;
         (inventory.cluster_id == self.cluster_id).then_some(inventory)
+    }
+
+    /// Returns this cluster with the path of `--source-inventory`, if that is set.
+    pub fn apply_arguments(&self, arguments: &SourceArguments) -> Result<Source> {
+        let path = arguments.source_inventory.as_deref().map(std::path::absolute).transpose()?;
+        let inventory = path.and_then(|path| path.to_str().map(str::to_owned));
+        Ok(Source { inventory: inventory.or(self.inventory.clone()), ..*self })
     }
 
     /// Reads every inventory of this cluster that the command knows.

@@ -82,7 +82,7 @@ pub fn encode_creation_token(bucket: &BucketInfo) -> HexBytes {
     HexBytes::from(&bucket.creation_token.to_be_bytes()[..])
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Object {
     pub bucket: String,
@@ -92,7 +92,7 @@ pub struct Object {
     revision: Option<u64>,
     modified_at: Timestamp,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_delete_marker: bool,
+    pub is_delete_marker: bool,
     size: u64,
     checksum: HexBytes,
     locations: Vec<Location>,

@@ -93,7 +93,8 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         checked_header: None,
         final_time,
         creation_tokens: HashMap::new(),
-        skipped_versioning: HashMap::new(),
+        skipped_buckets: HashMap::new(),
+        newest_marker: None,
         current_bucket,
         sender,
         completions,
@@ -163,6 +164,10 @@ struct PendingLine {
     key_hash: usize,
     /// `None` once it is finished.
     operation: Option<Operation>,
+    /// Follows `operation`, and imports the delete marker above its version again. A lifecycle rule can have removed that
+    /// while it was the key's only version, and `restore_deleted` ignores its tombstone.
+    marker_import: Option<Box<Operation>>,
+    is_counted: bool,
 }
 
 struct Importer {
@@ -185,8 +190,10 @@ struct Importer {
     final_time: Option<Timestamp>,
     /// Without a `filter`, the bucket that each name had at its `bucket` line, or else at its first object.
     creation_tokens: HashMap<String, u64>,
-    /// The `versioning` of each `bucket` line before `--start-line`. The name may have another bucket by now.
-    skipped_versioning: HashMap<String, bool>,
+    /// Each `bucket` line before `--start-line`. The name may have another bucket by now.
+    skipped_buckets: HashMap<String, Bucket>,
+    /// With `restore_deleted`: the newest delete marker among the adjacent lines of the latest key.
+    newest_marker: Option<Object>,
     /// That of the latest `object` line.
     current_bucket: watch::Sender<String>,
     sender: mpsc::UnboundedSender<Completion>,
@@ -237,9 +244,17 @@ impl Importer {
             if let (Some(filter), Line::Bucket(bucket)) = (&mut self.filter, &line) {
                 filter.record_bucket(bucket);
             }
+            if let (true, Line::Object(object)) = (self.restore_deleted, &line)
+                && !self.newest_marker.as_ref().is_some_and(|marker| {
+                    (&marker.bucket, &marker.key) == (&object.bucket, &object.key)
+                        && marker.version > object.version
+                })
+            {
+                self.newest_marker = object.is_delete_marker.then(|| object.clone());
+            }
             match line {
                 Line::Bucket(bucket) if line_number < arguments.start_line => {
-                    self.skipped_versioning.insert(bucket.name, bucket.versioning);
+                    self.skipped_buckets.insert(bucket.name.clone(), bucket);
                     continue;
                 }
                 _ if line_number < arguments.start_line => continue,
@@ -347,11 +362,12 @@ impl Importer {
         }
         if !self.creation_tokens.contains_key(name) {
             let bucket = Handle::current().block_on(fetch_bucket(&self.client, self.options, name))?;
-            if let Some(&versioning) = self.skipped_versioning.get(name) {
-                check_versioning(name, &bucket, versioning)?;
+            let line = self.skipped_buckets.get(name);
+            check_versioning(name, &bucket, line.is_some_and(|line| line.versioning))?;
+            if line.is_none_or(|line| line.creation_token != Some(encode_creation_token(&bucket))) {
+                self.foreign_layouts.insert(name.clone(), bucket.layout);
+                self.expire_requests(self.request_expiry, bucket.layout)?;
             }
-            self.foreign_layouts.insert(name.clone(), bucket.layout);
-            self.expire_requests(self.request_expiry, bucket.layout)?;
             self.creation_tokens.insert(name.clone(), bucket.creation_token);
         }
         Ok(Some(self.creation_tokens[name]))
@@ -362,30 +378,43 @@ impl Importer {
         line_number: u64,
         size_bytes: usize,
         creation_token: u64,
-        mut object: Object,
+        object: Object,
     ) -> Result<()> {
-        object.relocated_bytes.take_if(|_| !self.stores_relocated_bytes);
         if self.floors.needs_later_epoch(object.get_revision()) {
             let result = Handle::current().block_on(self.floors.prepare_revision(object.get_revision()));
             result.map_err(|error| add_line_context(line_number, error))?;
         }
-        let (bucket, key, version) = object.into_import(self.restore_deleted);
-        if *self.current_bucket.borrow() != bucket {
+        let Object { bucket, key, .. } = &object;
+        if *self.current_bucket.borrow() != *bucket {
             self.current_bucket.send_replace(bucket.clone());
         }
-        let key_hash =
-            usize::from(BuildHasherDefault::<DefaultHasher>::new().hash_one((&bucket, &key)) as u16);
+        let key_hash = usize::from(BuildHasherDefault::<DefaultHasher>::new().hash_one((bucket, key)) as u16);
         while self.key_counts[key_hash] >= MAX_IN_FLIGHT_PER_KEY {
             self.wait_for_window(self.in_flight_count - 1, MAX_WINDOW_BYTES)?;
         }
         self.key_counts[key_hash] += 1;
-        let (target, mutation) = (WriteTarget::new(bucket, key), Box::new(Mutation::Import(version.into())));
-        let operation = Operation::WriteToBucket { creation_token, target, mutation };
+        let marker = self.newest_marker.as_ref().filter(|_| !object.is_delete_marker);
+        let marker_import = marker.map(|marker| Box::new(self.build_import(creation_token, marker.clone())));
+        let operation = self.build_import(creation_token, object);
         self.client.submit(operation.clone(), self.options, line_number, &self.sender);
-        self.window.push_back(PendingLine { line_number, size_bytes, key_hash, operation: Some(operation) });
+        self.window.push_back(PendingLine {
+            line_number,
+            size_bytes,
+            key_hash,
+            operation: Some(operation),
+            marker_import,
+            is_counted: false,
+        });
         self.window_bytes += size_bytes;
         self.in_flight_count += 1;
         Ok(())
+    }
+
+    fn build_import(&self, creation_token: u64, mut object: Object) -> Operation {
+        object.relocated_bytes.take_if(|_| !self.stores_relocated_bytes);
+        let (bucket, key, version) = object.into_import(self.restore_deleted);
+        let (target, mutation) = (WriteTarget::new(bucket, key), Box::new(Mutation::Import(version.into())));
+        Operation::WriteToBucket { creation_token, target, mutation }
     }
 
     /// After a failure, waits for all writes. Then repeats those that failed, or returns the earliest line's error.
@@ -395,7 +424,9 @@ impl Importer {
         {
             self.receive_completion(&mut failures);
             if !failures.is_empty() {
-                (0..self.in_flight_count).for_each(|_| self.receive_completion(&mut failures));
+                while self.in_flight_count > 0 {
+                    self.receive_completion(&mut failures);
+                }
                 self.repeat_lines(std::mem::take(&mut failures))?;
             }
         }
@@ -406,7 +437,9 @@ impl Importer {
         let Completion { tag, result, .. } =
             self.completions.blocking_recv().expect("the importer holds a sender");
         self.in_flight_count -= 1;
+        let index = self.find_window_index(tag);
         match result {
+            Ok(_) if self.window[index].is_counted => {}
             Ok(Output::Imported(imported)) if imported.is_imported => self.imported_count += 1,
             Ok(_) => self.skipped_count += 1,
             Err(error) if error.code == ErrorCode::PreconditionFailed => {
@@ -422,7 +455,11 @@ impl Importer {
             }
             Err(error) => return failures.push((tag, error)),
         }
-        self.finish_line(tag);
+        let line = &mut self.window[index];
+        let Some(operation) = line.marker_import.take() else { return self.finish_line(tag) };
+        self.client.submit(Operation::clone(&operation), self.options, tag, &self.sender);
+        (line.operation, line.is_counted) = (Some(*operation), true);
+        self.in_flight_count += 1;
     }
 
     /// The client's retry budget can end an operation long before its timeout.

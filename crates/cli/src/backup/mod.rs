@@ -15,6 +15,7 @@ mod range;
 mod restorability;
 mod restore;
 mod retention;
+mod retirement;
 mod salvage;
 
 use std::time::{Duration, Instant};
@@ -26,6 +27,7 @@ pub use export::{ExportArguments, export_objects};
 pub use import::{ImportArguments, import_objects};
 pub use range::format_range;
 pub use restore::{RESTORE_HOLD_PREFIX, RestoreArguments, run_restore};
+pub use retirement::record_retirement;
 pub use salvage::{SalvageArguments, salvage_objects};
 
 /// How long a command may make no progress. It outlasts a failover and a burst of overload.

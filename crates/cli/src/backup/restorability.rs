@@ -10,6 +10,8 @@ use zonemeta_provisioning::Inventory;
 use super::floors::{Source, SourceArguments};
 use super::format::{Header, HoldRecord, Line};
 use super::read_wall_clock;
+use super::restore::RESTORE_HOLD_PREFIX;
+use super::retirement::RETIREMENT_HOLD_ID;
 use crate::session::Session;
 
 /// Holds an `end` line and the blank lines after it.
@@ -97,7 +99,17 @@ impl HoldChecker {
                 }
             }
         }
-        if let Some(released_id) = released_id {
+        // The cluster that has retired the source has its own record of what it may have collected.
+        let is_successor = holds
+            .iter()
+            .any(|hold| hold.state == HoldState::Released && hold.name.starts_with(RESTORE_HOLD_PREFIX));
+        if released_id == Some(RETIREMENT_HOLD_ID) {
+            if !is_successor {
+                return Ok(Some(format!(
+                    "`admin holds retire-source` in a restored cluster has retired {subject}'s source"
+                )));
+            }
+        } else if let Some(released_id) = released_id {
             return Ok(Some(format!("{subject}'s garbage hold {released_id} was released")));
         }
         Ok((read_wall_clock().max(cluster_time) > record.restorable_until)

@@ -7,8 +7,8 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use zonemeta_protocol::token::{decode_checked, describe_invalid_text, encode_checked};
 use zonemeta_protocol::{
-    BucketId, ClusterMap, CommitStamp, Error, MAX_CURSOR_BYTES, Partition, Position, PositionRange,
-    ReadChanges, Timestamp, codec,
+    BucketId, ClusterId, ClusterMap, CommitStamp, Error, ErrorCode, MAX_CURSOR_BYTES, Partition, Position,
+    PositionRange, ReadChanges, Timestamp, codec,
 };
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,10 +30,20 @@ pub(super) struct RangeProgress {
 }
 
 /// The lowest stamp to return, then each range's start, stamp, era and `is_finished`. Users store the encoding, so its layout
-/// is fixed.
+/// is fixed. Once every range has passed that stamp, [`compute_cluster_tag`] replaces it.
 type EncodedCursor = (CommitStamp, Vec<(Position, CommitStamp, u64, bool)>);
 
+/// Exceeds every cluster tag: 20 minutes after the Unix epoch.
+const CLUSTER_TAG_LIMIT: u64 = 1 << 40;
+
+/// Returns a stamp that identifies a cluster. It precedes every change, so a release that takes it for a start ignores it.
+/// It is odd, which the stamp of no `start_time` is.
+fn compute_cluster_tag(cluster_id: ClusterId) -> CommitStamp {
+    CommitStamp((cluster_id.0 % (CLUSTER_TAG_LIMIT / 2)) * 2 + 1)
+}
+
 pub(super) struct ChangeCursor {
+    cluster_tag: Option<CommitStamp>,
     pub partition: Partition,
     /// No change below this stamp is returned. It can be in the future.
     pub start: CommitStamp,
@@ -44,10 +54,16 @@ pub(super) struct ChangeCursor {
 impl ChangeCursor {
     pub fn from_request(request: &ReadChanges, map: &ClusterMap) -> Result<ChangeCursor, Error> {
         let partition = Partition::decode(&request.partition)?;
+        let cluster_tag = Some(compute_cluster_tag(map.cluster_id));
         if let Some(text) = &request.cursor {
-            return ChangeCursor::decode(partition, text).ok_or_else(|| {
+            let cursor = ChangeCursor::decode(partition, text).ok_or_else(|| {
                 describe_invalid_text("cursor", text, "the cursor of an earlier page of this partition")
-            });
+            })?;
+            if cursor.cluster_tag.is_some() && cursor.cluster_tag != cluster_tag {
+                let message = "cursor is from another cluster, such as the source of a restore; get a new cursor, then scan the objects";
+                return Err(Error::new(ErrorCode::CursorExpired, message));
+            }
+            return Ok(ChangeCursor { cluster_tag, ..cursor });
         }
         let start = request.start_time.map(CommitStamp::from_time).unwrap_or_default();
         let (mut ranges, mut position) = (BTreeMap::new(), &partition.range.start);
@@ -62,7 +78,7 @@ impl ChangeCursor {
                 "one that holds part of its bucket",
             ));
         }
-        Ok(ChangeCursor { partition, start, ranges })
+        Ok(ChangeCursor { cluster_tag, partition, start, ranges })
     }
 
     fn decode(partition: Partition, text: &str) -> Option<ChangeCursor> {
@@ -75,7 +91,9 @@ impl ChangeCursor {
         let ranges = ranges.into_iter().map(|(position, stamp, era, is_finished)| {
             (position, RangeProgress { stamp, era: Some(era), is_finished, ..RangeProgress::default() })
         });
-        is_valid.then(|| ChangeCursor { partition, start, ranges: ranges.collect() })
+        let cluster_tag = Some(start).filter(|start| start.0 < CLUSTER_TAG_LIMIT && start.0 % 2 == 1);
+        let start = if cluster_tag.is_some() { CommitStamp::default() } else { start };
+        is_valid.then(|| ChangeCursor { cluster_tag, partition, start, ranges: ranges.collect() })
     }
 
     /// Requires that every range has an era.
@@ -84,7 +102,10 @@ impl ChangeCursor {
             let era = progress.era.expect("every shard has answered");
             (position.clone(), progress.stamp, era, progress.is_finished)
         });
-        let cursor: EncodedCursor = (self.start, ranges.collect());
+        let cluster_tag = self
+            .cluster_tag
+            .filter(|&tag| self.ranges.values().all(|range| range.stamp >= self.start.max(tag)));
+        let cursor: EncodedCursor = (cluster_tag.unwrap_or(self.start), ranges.collect());
         let text = encode_checked(&codec::encode(&cursor), &build_domain(&self.partition));
         if text.len() > MAX_CURSOR_BYTES {
             return Err(Error::invalid_argument(format!(

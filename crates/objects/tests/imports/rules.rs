@@ -82,3 +82,13 @@ fn refuse_a_noncurrent_version_that_was_deleted_before_versioning() {
     assert_eq!(import_version(&mut shard, 1, 1, false), Some(version));
     assert_eq!(shard.list_rows(zonemeta_objects::rows::VERSION_FAMILY).len(), 0);
 }
+
+#[test]
+fn skip_the_marker_that_a_rule_has_added() {
+    let rule = LifecycleRule { expire_after_s: Some(RULE_AGE_S), ..LifecycleRule::default() };
+    let mut shard = start_shard(true, rule);
+    assert_eq!(import_version(&mut shard, 10, 40, false), None);
+    let expected_rows = shard.list_rows(zonemeta_objects::rows::VERSION_FAMILY);
+    assert_eq!(import_version(&mut shard, 11, 0, true), None);
+    assert_eq!(shard.list_rows(zonemeta_objects::rows::VERSION_FAMILY), expected_rows);
+}

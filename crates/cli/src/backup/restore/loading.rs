@@ -19,6 +19,7 @@ use super::{RestoreArguments, RestoreJob};
 use crate::backup::floors::ImportFloors;
 use crate::backup::location::Identity;
 use crate::backup::repeat_request;
+use crate::backup::retirement::record_source;
 use crate::output::print_notice;
 use crate::session::Session;
 
@@ -80,6 +81,8 @@ impl RestoreJob<'_> {
                 .try_buffer_unordered(CONCURRENT_BUCKET_COUNT)
                 .try_collect()
                 .await?;
+            let source = self.identity.source.apply_arguments(&arguments.source)?;
+            repeat_request(self.timeout, async || record_source(self.session, &source).await).await?;
             self.hold_garbage().await?;
         }
 

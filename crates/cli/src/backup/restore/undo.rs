@@ -90,9 +90,11 @@ impl UndoJob<'_> {
             Some(last_revision) if revision == 0 || !self.has_feed => {
                 Condition::IfUnchanged { revision, last_revision, copied_version }
             }
-            Some(_) if copied_version > 0 => {
-                Condition::IfUnchanged { revision, last_revision: revision, copied_version }
-            }
+            Some(last_revision) if copied_version > 0 => Condition::IfUnchanged {
+                revision,
+                last_revision: last_revision.max(revision),
+                copied_version,
+            },
             _ => condition,
         }
     }

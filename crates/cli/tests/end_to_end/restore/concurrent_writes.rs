@@ -46,9 +46,10 @@ fn check_concurrent_writes(has_feed: bool) {
         "batch_put_objects",
         &json!({"size": 1, "checksum": "00", "locations": build_locations(1)}),
     );
-    ["overwritten", "tagged", "deleted", "recycled", "redeleted", "relocated"]
+    ["overwritten", "tagged", "deleted", "recycled", "redeleted", "relocated", "erased", "reverted"]
         .into_iter()
         .for_each(|kind| put_probes(kind, 1));
+    put_probes("reverted", 2);
     run_line(&cluster, &format!("backup {}", directory.path().display())).expect_success();
     write_filler_keys(&client, "batch_delete_objects", &json!({}));
     ["recycled", "redeleted"].into_iter().for_each(delete_probes);
@@ -71,6 +72,12 @@ fn check_concurrent_writes(has_feed: bool) {
             .call_on_key("update_metadata", bucket, key, json!({"set": {"origin": "tag"}}))
             .expect_success();
     });
+    for kind in ["erased", "reverted"] {
+        visit_probes(kind, |bucket, key| {
+            let version = client.get_object(bucket, key).expect_success()["version"].take();
+            client.delete_object(bucket, key, json!({"version": version})).expect_version();
+        });
+    }
     visit_probes("relocated", |bucket, key| {
         let record = client.get_object(bucket, key).expect_success();
         if record["locations"] == build_locations(8) {
@@ -84,12 +91,15 @@ fn check_concurrent_writes(has_feed: bool) {
 
     let volumes = [("overwritten", Some(5)), ("uploaded", Some(5)), ("relocated", Some(1))];
     for (kind, expected) in
-        volumes.into_iter().chain(["deleted", "recycled", "redeleted"].map(|kind| (kind, None)))
+        volumes.into_iter().chain(["deleted", "recycled", "redeleted", "erased"].map(|kind| (kind, None)))
     {
         visit_probes(kind, |bucket, key| {
             assert_eq!(get_volume(&client, bucket, key), expected, "{bucket}/{key}")
         });
     }
+    visit_probes("reverted", |bucket, key| {
+        assert_eq!(get_volume(&client, bucket, key), (bucket == "history").then_some(1), "{bucket}/{key}")
+    });
     visit_probes("tagged", |bucket, key| {
         assert_eq!(
             client.get_object(bucket, key).expect_success()["metadata"]["origin"],

@@ -132,3 +132,102 @@ fn import_partitions_from_before_and_after_versioning_in_any_order() {
     }
     assert_eq!(read_contents(&target), read_contents(&source));
 }
+
+#[test]
+fn expire_the_cursors_of_the_source_and_refuse_its_backup_after_its_retirement() {
+    let (source, target, directory) =
+        (DevCluster::start(3), DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, path) = (source.connect_http(0), directory.path().display());
+    run_line(&source, "bucket create photos --change-retention-s 600").expect_success();
+    put_volume(&client, "photos", "key", 1);
+    run_line(&source, &format!("backup {path}/backup")).expect_success();
+    run_line(&source, &format!("export {path}/export")).expect_success();
+    put_volume(&client, "photos", "key", 2);
+    let partition = run_line(&source, "partitions --max-count 1").expect_json()["partitions"][0].take();
+    let cursor =
+        client.call_operation("read_changes", json!({"partition": partition})).expect_success()["cursor"]
+            .take();
+    let commands = [format!("restore {path}/backup"), format!("import {path}/export")]
+        .map(|command| format!("{command} {}", format_source_option(&source)));
+    run_line(&target, &commands[0]).expect_success();
+    let request = json!({"partition": partition, "cursor": cursor});
+    assert_eq!(target.connect_http(0).call_operation("read_changes", request.clone()).status, 410);
+    source.connect_http(1).call_operation("read_changes", request).expect_success();
+
+    run_line(&target, "admin holds retire-source").expect_success();
+    drop(target);
+    let other_target = DevCluster::start(3);
+    for command in &commands {
+        run_line(&other_target, command).expect_failure(4, "has retired");
+    }
+    run_line(&other_target, &format!("{} --assume-bytes-exist", commands[0])).expect_success();
+}
+
+#[test]
+fn expire_no_request_id_in_a_continued_import_of_the_exported_bucket() {
+    let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, path) = (cluster.connect_http(0), directory.path().display());
+    run_line(&cluster, "bucket create photos").expect_success();
+    let request_id = get_string(&commit_put(&client, "key")["request_id"]).replace("/key", "/delayed");
+    run_line(&cluster, &format!("export {path}/export")).expect_success();
+    run_line(&cluster, &format!("import {path}/export --start-line 3")).expect_success();
+    client.put_object("photos", "delayed", json!({"request_id": request_id})).expect_version();
+}
+
+#[test]
+fn restore_no_deleted_key_whose_marker_has_expired_before_its_version_was_imported() {
+    let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, path) = (cluster.connect_http(0), directory.path().join("export"));
+    let settings =
+        json!({"bucket": "history", "versioning": true, "lifecycle_rules": [{"noncurrent_after_s": 1}]});
+    client.call_operation("create_bucket", settings).expect_success();
+    let format_line = |version: u64, is_delete_marker: bool| {
+        let object = json!({"bucket": "history", "key": "key", "version": version, "is_delete_marker": is_delete_marker,
+            "modified_at": "2020-01-01T00:00:00Z", "size": 0, "checksum": "", "locations": []});
+        format!("{}\n", json!({"object": object}))
+    };
+    let import = format!("import {} --restore-deleted", path.display());
+    std::fs::write(&path, format_line(2, true)).unwrap();
+    run_line(&cluster, &import).expect_success();
+    wait_until(|| read_contents(&cluster).is_empty().then_some(()).ok_or("the marker exists".to_owned()));
+    std::fs::write(&path, format_line(2, true) + &format_line(1, false)).unwrap();
+    assert_eq!(run_line(&cluster, &format!("{import} --start-line 2")).expect_json()["imported_count"], 1);
+    assert_eq!(client.get_object("history", "key").status, 404);
+}
+
+/// Copies `put_count` versions of a key with `import_object`. Returns the target and the first put.
+fn import_single_versions(put_count: usize) -> (DevCluster, Value) {
+    let clusters = [DevCluster::start(3), DevCluster::start(3)];
+    clusters
+        .iter()
+        .for_each(|cluster| _ = run_line(cluster, "bucket create photos --versioning").expect_success());
+    let [source_client, client] = clusters.each_ref().map(|cluster| cluster.connect_http(0));
+    let mut puts = Vec::from_iter((0..put_count).map(|_| commit_put(&source_client, "key")));
+    // The request IDs up to 0.5 s after `modified_at` expire once that time has passed.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let listing = json!({"bucket": "photos", "include_content": true});
+    for version in
+        get_array(&source_client.call_operation("list_versions", listing).expect_success()["versions"])
+    {
+        client.call_on_key("import_object", "photos", "key", version.clone()).expect_success();
+    }
+    let [_, target] = clusters;
+    (target, puts.remove(0))
+}
+
+#[test]
+fn expire_the_request_ids_up_to_the_time_of_an_imported_record() {
+    let (target, put) = import_single_versions(2);
+    let client = target.connect_http(0);
+    assert_put_is_expired(&client, "key", &put);
+    assert_eq!(get_outcome(&client, &commit_put(&client, "key")), "committed");
+}
+
+#[test]
+#[should_panic(expected = "the bucket has the version of this put")]
+fn known_issue_deny_the_put_of_an_imported_version_that_is_no_longer_current() {
+    let (target, put) = import_single_versions(1);
+    let client = target.connect_http(0);
+    commit_put(&client, "key");
+    assert_eq!(get_outcome(&client, &put), "expired", "the bucket has the version of this put");
+}

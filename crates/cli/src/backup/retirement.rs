@@ -1,0 +1,89 @@
+//! Records `admin holds retire-source` in the source's inventory. The restored cluster then collects bytes that the source's
+//! backups and exports name, so no other cluster may rely on their holds.
+
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use zonemeta_protocol::{ClusterId, ERA_SHIFT};
+use zonemeta_provisioning::{Inventory, LockedInventory};
+
+use super::floors::Source;
+use crate::output::print_notice;
+use crate::session::Session;
+
+/// Has the form of the last possible `recovery` hold, whose release counts as that of all earlier holds.
+pub const RETIREMENT_HOLD_ID: u64 = (1 << 53) - (1 << ERA_SHIFT);
+
+/// Returns the file with one [`Source`] per line, or `None` if the session has no inventory of its cluster. It is separate
+/// from the inventory, because earlier releases refuse an unknown field there.
+async fn find_list_path(session: &Session) -> Result<Option<PathBuf>> {
+    let path = &session.inventory_path;
+    let is_own = is_inventory_of(path, session.fetch_cluster_id().await?);
+    Ok(is_own.then(|| path.with_extension("sources.jsonl")))
+}
+
+fn is_inventory_of(path: &Path, cluster_id: ClusterId) -> bool {
+    Inventory::load(path).is_ok_and(|inventory| inventory.cluster_id == cluster_id)
+}
+
+/// Skips a line that a crash has torn.
+fn read_sources(path: &Path) -> Result<Vec<Source>> {
+    let text = match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+        result => result.with_context(|| format!("cannot read {path:?}"))?,
+    };
+    Ok(text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect())
+}
+
+/// Lets [`record_retirement`] find the inventory of `source`.
+pub async fn record_source(session: &Session, source: &Source) -> Result<()> {
+    let Some(path) = find_list_path(session).await? else { return Ok(()) };
+    let append_line = || {
+        if !read_sources(&path)?.contains(source) {
+            let mut file = fs::File::options().append(true).create(true).open(&path)?;
+            file.write_all(format!("\n{}\n", serde_json::to_string(source)?).as_bytes())?;
+            file.sync_all()?;
+        }
+        anyhow::Ok(())
+    };
+    // A read-only directory must not prevent a restore. `record_retirement` reports the consequence.
+    if let Err(error) = append_line() {
+        print_notice(format_args!("Cannot record the source's inventory in {path:?}: {error:#}"));
+    }
+    Ok(())
+}
+
+/// Call before the release of the restores' holds. An inventory that is lost or read-only is reported, and blocks nothing.
+pub async fn record_retirement(session: &Session) -> Result<()> {
+    let sources =
+        find_list_path(session).await?.as_deref().map(read_sources).transpose()?.unwrap_or_default();
+    let update_inventory = |source: &Source| {
+        let path = source
+            .inventory
+            .as_deref()
+            .map(Path::new)
+            .filter(|path| is_inventory_of(path, source.cluster_id));
+        LockedInventory::open(path.context("the file is missing")?)?.update(|next| {
+            next.released_hold_ids.insert(RETIREMENT_HOLD_ID);
+            Ok(())
+        })
+    };
+    let mut is_recorded = !sources.is_empty();
+    for source in &sources {
+        if let Err(error) = update_inventory(source) {
+            print_notice(format_args!(
+                "Cannot update the inventory of cluster {}: {error:#}",
+                source.cluster_id
+            ));
+            is_recorded = false;
+        }
+    }
+    if !is_recorded {
+        print_notice(
+            "The source's inventory does not record this, so restore none of its backups or exports into another cluster.",
+        );
+    }
+    Ok(())
+}
