@@ -7,6 +7,7 @@ mod cache_warming;
 mod compaction;
 mod cursor;
 mod flush;
+mod intact_rows;
 mod keys;
 mod layout;
 mod local_rows;
@@ -242,6 +243,10 @@ impl Engine for TieredEngine {
 
     fn list_damaged_spans(&self) -> Vec<KeySpan> {
         self.store.list_damaged_spans()
+    }
+
+    fn list_intact_rows(&self, span: &KeySpan, max_bytes: usize) -> StorageResult<Vec<(Vec<u8>, Bytes)>> {
+        self.read_latest(None, |reader| reader.list_intact_rows(span, max_bytes))
     }
 
     fn has_unflushed_repair(&self) -> bool {

@@ -169,7 +169,7 @@ fn has_repair(buffer: &WriteBuffer, layout: &Layout) -> bool {
         .any(|deleted| damaged_spans.iter().any(|damaged| intersect_spans(damaged, &deleted).is_some()))
 }
 
-fn convert_range(range: KeyRange) -> KeySpan {
+pub fn convert_range(range: KeyRange) -> KeySpan {
     (range.start, range.end.expect("the range has an end"))
 }
 

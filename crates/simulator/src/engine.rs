@@ -219,6 +219,10 @@ impl Engine for FaultyReader<TieredEngine> {
         self.reader.list_damaged_spans()
     }
 
+    fn list_intact_rows(&self, span: &KeySpan, max_bytes: usize) -> StorageResult<Vec<(Vec<u8>, Bytes)>> {
+        self.reader.list_intact_rows(span, max_bytes)
+    }
+
     fn has_unflushed_repair(&self) -> bool {
         self.reader.has_unflushed_repair()
     }

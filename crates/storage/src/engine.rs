@@ -88,6 +88,11 @@ pub trait Engine: RowReader + RowTransfer {
     fn list_damaged_spans(&self) -> Vec<KeySpan> {
         Vec::new()
     }
+    /// Returns the rows of a damaged `span` that [`RowReader::get`] still returns, although a scan fails there. It omits the
+    /// rest after about `max_bytes`. Blocks.
+    fn list_intact_rows(&self, _span: &KeySpan, _max_bytes: usize) -> StorageResult<Vec<(Vec<u8>, Bytes)>> {
+        Ok(Vec::new())
+    }
     /// Returns false only if a crash would restore no damage that [`Engine::list_damaged_spans`] has stopped listing.
     /// Never waits for the disk.
     fn has_unflushed_repair(&self) -> bool {

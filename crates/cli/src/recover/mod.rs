@@ -32,6 +32,8 @@ const SERVICE_TIMEOUT: Duration = Duration::from_secs(60);
 const RECONCILIATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node that is taken for silent may have the most advanced log.
 const MIN_CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A read error can pass, and the survivor reads its damaged blocks again every few seconds. Erasing them is irreversible.
+const MIN_DAMAGE_DURATION: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_SHARD_COUNT: usize = 8;
 
@@ -337,20 +339,24 @@ async fn execute_decision(
     })
 }
 
-/// Returns the survivor's replica once it serves or is blocked by damage.
+/// Returns the survivor's replica once it serves, or has been blocked by damage for [`MIN_DAMAGE_DURATION`].
 async fn wait_for_service(
     session: &Session,
     survivor: NodeId,
     shard_id: ShardId,
 ) -> Option<ReplicaInspection> {
     let deadline = Instant::now() + SERVICE_TIMEOUT;
-    while Instant::now() < deadline {
+    let mut blocked_since: Option<Instant> = None;
+    while Instant::now() < deadline + blocked_since.map_or(Duration::ZERO, |_| MIN_DAMAGE_DURATION) {
         let reply = call_node(session, survivor, RequestBody::InspectReplica { shard_id }).await;
         if let Ok(Reply::Inspection(node)) = reply
-            && let Some(replica) =
-                node.replica.filter(|replica| replica.is_serving || replica.is_blocked_by_damage)
+            && let Some(replica) = node.replica
         {
-            return Some(replica);
+            blocked_since = replica.is_blocked_by_damage.then(|| blocked_since.unwrap_or_else(Instant::now));
+            if replica.is_serving || blocked_since.is_some_and(|since| since.elapsed() >= MIN_DAMAGE_DURATION)
+            {
+                return Some(replica);
+            }
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

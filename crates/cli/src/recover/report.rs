@@ -262,7 +262,7 @@ pub fn print_reports(session: &Session, mut reports: Vec<ShardReport>) -> Result
     }
     for range in reports.iter().filter_map(ShardReport::find_plan).flat_map(|plan| &plan.erased_ranges) {
         print_line(format_args!(
-            "\nLost to a damaged block: the objects, versions, uploads or garbage in range {range}"
+            "\nLost to a damaged block: some objects, versions, uploads or garbage in range {range}"
         ))?;
     }
     if reports.iter().all(ShardReport::is_earlier_recovery) {

@@ -475,3 +475,36 @@ fn survive_arbitrary_manifest_contents() {
     }
     assert!(error_count > 0);
 }
+
+#[test]
+fn list_only_current_rows_in_span_of_damaged_block() {
+    let (fs, _) = create_disk(1);
+    let engine = open_engine(&fs).unwrap();
+    let old_blocks = engine.list_blocks();
+    write_rows(&engine, |builder| {
+        builder.put_row(&[2], &[2]);
+        builder.delete_row(&[ROW_COUNT - 1]);
+    });
+    engine.flush().unwrap();
+    let block = engine.list_blocks().into_iter().find(|block| block.path != old_blocks[0].path).unwrap();
+    write_rows(&engine, |builder| {
+        builder.put_row(&[3], &[3]);
+        builder.delete_row(&[4]);
+    });
+    engine.flush().unwrap();
+    drop(engine);
+    fs.flip_bit(&block.path, block.extent.start * 8).unwrap();
+    let engine = open_engine(&fs).unwrap();
+    finish_scrub(&engine);
+    write_rows(&engine, |builder| {
+        builder.put_row(&[5, 0], &[5]);
+        builder.delete_range(&[6], &[8]);
+    });
+    let span = (vec![2], vec![ROW_COUNT]);
+    // Keys 2 and `ROW_COUNT - 1` have outdated rows below the damaged block.
+    let mut expected_rows =
+        vec![(vec![3], vec![3].into()), (vec![5], vec![1; 5].into()), (vec![5, 0], vec![5].into())];
+    expected_rows.extend((8..ROW_COUNT - 1).map(|key| (vec![key], vec![1; key.into()].into())));
+    assert_eq!(engine.list_intact_rows(&span, usize::MAX).unwrap(), expected_rows);
+    assert_eq!(engine.list_intact_rows(&span, 1).unwrap().len(), 1);
+}

@@ -128,7 +128,7 @@ impl Worker {
         let replica = &mut shard.replica;
         replica.apply_surviving_entries(&mut self.context, order)?;
         let mut added_rows = build_added_rows(&self.context, replica, order)?;
-        replica.erase_damaged_rows(&self.context, order, &mut added_rows);
+        replica.erase_damaged_rows(&self.context, order, &mut added_rows)?;
         let state = replica.get_machine_state();
         let machine_state = if order.shard_id == ShardId::CONTROLLER {
             let staged =

@@ -4,13 +4,15 @@
 //! voter has a part of an earlier snapshot.
 
 use zonemeta_protocol::{ERA_SHIFT, RecoveryOrder, ReplicaInspection, ShardId};
-use zonemeta_storage::{KeySpan, WriteBatchBuilder, intersect_spans};
+use zonemeta_storage::{KeySpan, StorageResult, WriteBatchBuilder, intersect_spans};
 
 use super::Replica;
 use crate::{ReplicaContext, row_keys};
 
 /// With the longest keys, they take about half a megabyte of a message.
 const MAX_REPORTED_SPAN_COUNT: usize = 256;
+/// The worker reads the intact rows of the erased spans, and rewrites them in one batch.
+const MAX_REWRITTEN_BYTES: usize = 32 << 20;
 
 impl Replica {
     /// Whether this replica is a survivor whose recovered shard has committed nothing yet.
@@ -49,24 +51,29 @@ impl Replica {
         ReplicaInspection { damaged_spans, is_blocked_by_damage, ..self.inspect_replica(context) }
     }
 
-    /// `order` is untrusted input.
+    /// Keeps the rows of the erased spans that a lookup can still read. `order` is untrusted input.
     pub fn erase_damaged_rows(
         &self,
         context: &ReplicaContext,
         order: &RecoveryOrder,
         builder: &mut WriteBatchBuilder,
-    ) {
+    ) -> StorageResult<()> {
         for damaged in
             self.list_damaged_spans(context).iter().filter(|_| order.shard_id != ShardId::CONTROLLER)
         {
             for span in order.erased_spans.iter().filter_map(|erased| intersect_spans(erased, damaged)) {
+                let max_bytes = MAX_REWRITTEN_BYTES.saturating_sub(builder.get_size_bytes());
+                let intact_rows = context.engine.list_intact_rows(&span, max_bytes)?;
                 tracing::warn!(
                     shard_id = order.shard_id.0,
                     ?span,
+                    intact_row_count = intact_rows.len(),
                     "erasing damaged rows that no replica has"
                 );
                 builder.delete_range(&span.0, &span.1);
+                intact_rows.iter().for_each(|(key, value)| builder.put_row(key, value));
             }
         }
+        Ok(())
     }
 }
