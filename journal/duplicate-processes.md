@@ -51,3 +51,20 @@ Two clones of one memory image send identical messages, and no protocol can tell
 ## Tests
 
 The scenarios in `duplicates.rs` script cases 1 to 3, with and without a reboot of all arbiters, and the target of a later move. The simulator's `duplicate_process` pauses a process, runs a copy, and resumes the original amid the other faults.
+
+## Review
+
+An independent model-run review found no new loss, on real processes. Each variant ran once, with writers on both processes. The copy was cut off from the third zone, and the original from the partner's.
+
+| Variant | Nodes | Acknowledged puts lost |
+|---|---|---|
+| The copy uses the delegated state | 3 | 0 of 17,616. Release 0.4.0: 110 of 20,112 |
+| The same, and the partner's zone reboots | 3, 6 | 0 of 38,619 |
+| The same, and the other two zones are cut off from each other | 6, 9 | 0 of 24,920. Release 0.4.0 on 6 nodes: 924 of 14,252 |
+| Both processes have the suspension | 3, 6, 9 | 0 of 49,180 |
+
+The copy usually abandons its disk too, once it reaches a peer that has a later log position of the original. That is still damage in one zone.
+
+No fence fired wrongly in three runs with restarts, reboots, crash loops, pauses and partitions beside a lost zone: one on 3 nodes, and two through a rolling upgrade from 0.4.0, on 3 and 6 nodes. No disk was abandoned, and every object shard served again after each fault.
+
+Limiting the simulator's fault to version 8 hides a real loss, which stays a [known issue](../docs/known-issues.md). Two hosts with one address were not tried.
