@@ -55,6 +55,9 @@ pub struct ReplicaInspection {
     /// Whether a recovery has started the replica, and it cannot give any voter a snapshot. It has read all its rows since.
     #[serde(default, with = "codec::tagged_only")]
     pub is_blocked_by_damage: bool,
+    /// Whether the replica has left Raft until its process restarts.
+    #[serde(default, with = "codec::tagged_only")]
+    pub is_quarantined: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

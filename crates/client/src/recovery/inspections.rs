@@ -44,6 +44,7 @@ impl NodeInspections {
         let meets_rule =
             |votes: &Vec<Vec<_>>| votes.iter().filter(|vote| has_majority(vote)).count() > votes.len() / 2;
         is_voter
+            && !candidate.is_quarantined
             && match &candidate.standby_rules[..] {
                 [] => candidate.voter_halves.iter().all(has_majority),
                 rules => rules.iter().all(meets_rule),
@@ -61,15 +62,16 @@ impl NodeInspections {
             });
         }
         match node.replica.as_ref().filter(|replica| replica.replica_id == voter.replica_id) {
-            Some(replica) => replica.last_entry <= candidate.last_entry,
+            Some(replica) => !replica.is_quarantined && replica.last_entry <= candidate.last_entry,
             None => node.highest_replica_id < voter.replica_id,
         }
     }
 
     /// Returns the complete replica with the most advanced log, and among those an intact one.
     pub fn find_survivor(&self) -> Option<(NodeId, &ReplicaInspection)> {
-        self.iter_complete_replicas()
-            .max_by_key(|(_, replica)| (replica.last_entry, replica.damaged_spans.is_empty()))
+        self.iter_complete_replicas().max_by_key(|(_, replica)| {
+            (replica.last_entry, replica.damaged_spans.is_empty(), !replica.is_quarantined)
+        })
     }
 
     /// Returns the last entry of `survivor` that is known to be committed. A log that ends in the same term is a prefix of its.
@@ -166,6 +168,20 @@ mod tests {
         assert!(!beside_copy.must_erase_rows(beside_copy.0[&NodeId(2)].replica.as_ref().unwrap()));
         let alone = update_second_node(build_inspections(&[(1, None), (2, Some(5))]), add_damage);
         assert!(!alone.has_quorum(&Default::default()));
+    }
+
+    #[test]
+    fn count_no_quarantined_replica_toward_quorum() {
+        let build_with_quarantine = |last_indexes| {
+            update_second_node(build_inspections(last_indexes), |node| {
+                node.replica.as_mut().unwrap().is_quarantined = true
+            })
+        };
+        let two_voters = build_with_quarantine(&[(1, Some(5)), (2, Some(5))]);
+        assert!(!two_voters.has_quorum(&Default::default()));
+        assert_eq!(two_voters.find_survivor().unwrap().0, NodeId(1));
+        let three_voters = build_with_quarantine(&[(1, Some(5)), (2, Some(5)), (3, Some(5))]);
+        assert!(three_voters.has_quorum(&Default::default()));
     }
 
     #[test]

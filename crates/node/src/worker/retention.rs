@@ -64,7 +64,10 @@ impl Worker {
     /// Like [`Worker::retain_replica`], for the entries that the checked `order` omits.
     pub(super) fn retain_unconfirmed_entries(&mut self, order: &RecoveryOrder) -> bool {
         let &RecoveryOrder { shard_id, last_index, .. } = order;
-        let replica_id = self.shards[&shard_id].replica.get_replica_id();
+        let replica = &self.shards[&shard_id].replica;
+        let replica_id = replica.get_replica_id();
+        // A quarantined replica may be unable to apply its next entry.
+        let last_index = if replica.is_quarantined() { replica.get_applied_index() } else { last_index };
         last_index == order.last_entry.1
             || self.retain_data(
                 (shard_id, RetainedData::UnconfirmedEntries(replica_id, last_index)),

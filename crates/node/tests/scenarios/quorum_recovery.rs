@@ -864,3 +864,21 @@ fn serve_intact_keys_after_second_recovery_of_damaged_survivor() {
     let values = Vec::from_iter((0..5).map(|index| cluster.get_value(SHARD, &format!("key-{index}"))));
     assert_eq!(values, [Some(1), None, Some(1), None, Some(1)]);
 }
+
+#[test]
+fn apply_every_entry_of_quarantined_survivor() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    // The survivor acknowledges this write, and never learns that it is committed.
+    cluster.network.isolate_replica(SHARD, successor);
+    cluster.put_value(SHARD, "kept", 1);
+    cluster.network.isolate_replica(SHARD, third);
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    cluster[third].settings.quarantined_shards.insert(SHARD);
+    cluster[third].cycle_power();
+    cluster.network.remove_all_rules();
+    cluster.run_for(2 * SECOND);
+    assert!(inspect_node(&mut cluster, third, SHARD).replica.unwrap().is_quarantined);
+    recover_with_unconfirmed_entries(&mut cluster, [third, leader, successor]);
+    cluster.wait_for_reconciliation(SHARD, cluster.build_get(SHARD, "kept"));
+    assert_eq!(cluster.get_value(SHARD, "kept"), Some(1));
+}

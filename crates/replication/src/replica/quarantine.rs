@@ -7,9 +7,12 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use zonemeta_protocol::{MonotonicTime, ShardId, codec};
+use zonemeta_storage::StorageResult;
 
 use super::Replica;
 use crate::command::Command;
+use crate::consensus::LogEntry;
+use crate::log_record::EntryId;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::{ReplicaContext, ReplicaId};
 
@@ -56,6 +59,19 @@ impl Replica {
         self.quarantine = Some(Quarantine { release_at: context.now.monotonic });
         self.step_down(context);
         self.election = Default::default();
+    }
+
+    /// For a recovery. Ends any quarantine, and applies the committed entries that it has skipped, as far as they are applicable.
+    pub(super) fn apply_quarantined_entries(&mut self, context: &mut ReplicaContext) -> StorageResult<()> {
+        if self.quarantine.take().is_none() {
+            return Ok(());
+        }
+        let (applied_index, commit_index) = (self.applied.entry.index, self.raft.get_commit_index());
+        let entries = self.raft.list_entries_after(applied_index, None).into_iter();
+        let entries = entries
+            .zip(applied_index + 1..=commit_index)
+            .map(|(entry, index)| LogEntry { id: EntryId { index, term: entry.term }, data: entry.data });
+        self.apply_entries(context, entries.collect()).map(drop)
     }
 
     /// Releases the followers that are still bound to this replica, whose node keeps their support.

@@ -64,6 +64,7 @@ impl Replica {
             is_replacing_rows: self.data.is_installing(),
             voter_halves: [Role::Incoming, Role::Outgoing].map(list_voters),
             standby_rules: standby_rules.collect(),
+            is_quarantined: self.is_quarantined(),
             ..ReplicaInspection::default()
         }
     }
@@ -147,7 +148,8 @@ impl Replica {
     ) -> StorageResult<()> {
         self.step_down(context);
         self.raft.force_commit(order.last_index);
-        self.advance(context).map(drop)
+        self.advance(context)?;
+        self.apply_quarantined_entries(context)
     }
 
     /// Requires [`Replica::check_recovery`] and [`Replica::apply_surviving_entries`]. Writes `builder` with the replicas that
