@@ -85,3 +85,5 @@ An independent model-run review compared the safety argument with the code, raft
 Four recorded histories on 6 and 9 real processes, one with three nodes on 0.4.0, had no wrong answer and no lost write. Their faults were lossy, throttled and slow nodes beside a zone's loss, drained nodes with standbys that were switched off, and
 four impaired nodes during moves, splits and restored disks. With a zone down, every shard was writable 1.3 s after a 14 s cut of TCP between the other two (one run).
 With a zone down and one survivor's TCP limited to 800 kbit/s, shards had gaps of up to 13 s (one run).
+Two further histories followed the fix. One was clean. In the other, a node on 0.4.0 restored a replaced bucket setting before any fault, as in [that release's bug](bugs/update-bucket-applied-twice.md).
+With one survivor's syncs at 400 ms, a zone's loss took 0.5 to 9.7 s, measured by writes with a timeout of 1 s.
