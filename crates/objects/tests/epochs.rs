@@ -151,6 +151,10 @@ fn enter_the_epoch_of_the_controller_if_the_recovery_took_an_earlier_one() {
     let mut shard = start_shard_at_version_6();
     put_key(&mut shard, 1 << 50);
     recover_groups(&mut shard, [RecoveryEpoch(3).get_era(); 2], Some(RecoveryEpoch(35)));
+    // Version 6 cannot store the epoch, so the shard waits for the controller's repetition.
+    assert!(write_key(&mut shard, 1 << 50, Mutation::Delete).is_err());
+    shard.cluster_version = WIRE_VERSION;
+    recover_groups(&mut shard, [RecoveryEpoch(3).get_era(); 2], Some(RecoveryEpoch(35)));
     assert_eq!(put_key(&mut shard, 1 << 50), RecoveryEpoch(35).get_versions().start() + 1);
 }
 
