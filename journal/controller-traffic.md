@@ -44,3 +44,8 @@ With links of 1 MB/s, the longest write gap after the splits and the cut fell fr
 
 - The copy of the shards first started at the empty position, which no shard contains. Its scenario found that.
 - The simulator's fault with two processes of one node replaced the client without ending its operations. A node with one report in progress then never reported again. Every host must deliver each result.
+
+## The limit of a plan
+
+The first limit charged 128 bytes for each descriptor beside its range, within 256 KiB. That also cut plans of short keys below their 2,000 changes, and 600 nodes with slow ones then settled at a work ratio of 1.157,
+against the 1.15 of `balance_the_other_nodes_when_some_run_at_half_speed`. The limit now counts only the ranges, so plans of short keys are as in 0.4.0.

@@ -4,15 +4,14 @@ use zonemeta_protocol::{ChangeReason, PlannedAction, PlannedChange, ShardChange}
 
 use super::cluster::{Cluster, Shard};
 
-/// Every node receives the descriptors that a plan changes, so a plan ends when they have this size.
-const MAX_DESCRIPTOR_BYTES: usize = 256 << 10;
-/// The size of a descriptor in a delta, apart from its range.
-const DESCRIPTOR_OVERHEAD_BYTES: usize = 128;
+/// Every node receives the descriptors that a plan changes, so a plan ends when their ranges have this size. The limit on
+/// changes bounds their other fields.
+const MAX_RANGE_BYTES: usize = 240 << 10;
 
 pub struct Plan<'a> {
     cluster: &'a Cluster<'a>,
     changes: Vec<PlannedChange>,
-    descriptor_bytes: usize,
+    range_bytes: usize,
     /// By shard: whether it has a change, or a descriptor that is not known yet.
     is_closed: Vec<bool>,
     /// Copies in progress or planned, by node.
@@ -25,7 +24,7 @@ impl<'a> Plan<'a> {
         let mut plan = Plan {
             cluster,
             changes: Vec::new(),
-            descriptor_bytes: 0,
+            range_bytes: 0,
             is_closed: cluster.shards.iter().map(|shard| shard.descriptor.generation == 0).collect(),
             send_counts: vec![0; cluster.nodes.len()],
             receive_counts: vec![0; cluster.nodes.len()],
@@ -51,9 +50,10 @@ impl<'a> Plan<'a> {
     }
 
     pub fn get_remaining_count(&self) -> usize {
-        let fitting_count =
-            MAX_DESCRIPTOR_BYTES.saturating_sub(self.descriptor_bytes) / DESCRIPTOR_OVERHEAD_BYTES;
-        fitting_count.min(self.cluster.settings.max_changes_per_round - self.changes.len())
+        match self.range_bytes < MAX_RANGE_BYTES {
+            true => self.cluster.settings.max_changes_per_round - self.changes.len(),
+            false => 0,
+        }
     }
 
     pub fn can_change(&self, shard_index: usize) -> bool {
@@ -83,7 +83,7 @@ impl<'a> Plan<'a> {
             let descriptor = self.cluster.shards[shard_index].descriptor;
             let descriptor_count = if matches!(action, PlannedAction::Split(_)) { 2 } else { 1 };
             let range_bytes = descriptor.range.start.0.len() + descriptor.range.end.0.len();
-            self.descriptor_bytes += descriptor_count * (range_bytes + DESCRIPTOR_OVERHEAD_BYTES);
+            self.range_bytes += descriptor_count * range_bytes;
             let (shard_id, generation) = (descriptor.id, descriptor.generation);
             self.changes.push(PlannedChange { shard_id, generation, action, reason });
         }
