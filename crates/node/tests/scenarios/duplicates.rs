@@ -174,3 +174,18 @@ fn known_issue_admit_original_after_hung_voter_loses_power() {
     cluster.run_for(8 * SECOND);
     assert_eq!(cluster.find_leader(SHARD), None, "the shard has a stale (term, leader)");
 }
+
+/// Like [`refuse_original_after_copy_used_delegated_state`], at a version without the arbiters' reports.
+#[test]
+#[should_panic(expected = "a stale (term, leader)")]
+fn known_issue_admit_original_before_cluster_version_8() {
+    let (mut cluster, nodes @ [partner, moved, third]) =
+        Cluster::start_with(0, |settings| settings.initial_cluster_version = 7);
+    let spares = nodes.map(|node_id| cluster.add_node(node_id));
+    cluster.put_value(SHARD, LOWER_KEY, 1);
+    let original = cluster[moved].move_to_copy();
+    cluster.run_for(4 * SECOND);
+    let partition = commit_on_copy(&mut cluster, nodes, spares);
+    cluster.network.remove_rule(partition);
+    assert_original_is_refused(&mut cluster, original, partner, third);
+}
