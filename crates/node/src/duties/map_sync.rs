@@ -154,7 +154,11 @@ impl MapFollower {
             tracing::info!("this node is decommissioned, and can be stopped");
         }
         self.require_version(worker, page.controller_version);
-        (self.received_version, self.missing_page_count, self.copy) = (page.delta.version, 0, None);
+        self.received_version = page.delta.version;
+        // The controller's budget yields a few pages per second, so a copy continues beside them until the last.
+        if !has_shards || self.received_version >= self.required_version {
+            (self.missing_page_count, self.copy) = (0, None);
+        }
         self.pending_updates.push(MapUpdate::Delta(page.delta.clone()));
         if has_shards {
             self.retain_page(page);
@@ -212,7 +216,9 @@ impl MapFollower {
             Some(MapChanges::Pages { pages, failure_domains }) => {
                 has_progress = self.receive_failure_domains(worker, failure_domains);
                 for page in pages {
-                    has_progress |= self.receive_page(worker, page, true)?;
+                    if self.receive_page(worker, page, true)? {
+                        (has_progress, self.missing_page_count, self.copy) = (true, 0, None);
+                    }
                 }
             }
             Some(MapChanges::Shards { version, controller_version, descriptors }) => {

@@ -102,8 +102,8 @@ fn find_node_report(operation: &Operation) -> Option<NodeReport> {
     if let PlacementRequest::Report(report) = &**request { report.node } else { None }
 }
 
-#[test]
-fn copy_the_shards_from_a_node_that_has_lost_the_pages() {
+/// Returns an answer without changes, the one with the last change, and the map of [`SOURCE`].
+fn start_with_lost_pages() -> (Cluster, Directives, Directives, Arc<ClusterMap>) {
     let (mut cluster, answer) = start_with_pages_on_one_node();
     // A change to the registry makes the node store its map.
     let map_version = answer.map_version + 1;
@@ -117,6 +117,13 @@ fn copy_the_shards_from_a_node_that_has_lost_the_pages() {
     let expected = get_map(&cluster, SOURCE);
     cluster[SOURCE].cycle_power();
     cluster.run_for(2 * SECOND);
+    (cluster, answer, last_answer, expected)
+}
+
+#[test]
+fn copy_the_shards_from_a_node_that_has_lost_the_pages() {
+    let (mut cluster, answer, last_answer, expected) = start_with_lost_pages();
+    let map_version = answer.map_version;
     for _ in 0..4 {
         [SOURCE, READER].into_iter().for_each(|node_id| cluster.send_directives(node_id, answer.clone()));
         cluster.run_node_calls(SECOND);
@@ -129,4 +136,26 @@ fn copy_the_shards_from_a_node_that_has_lost_the_pages() {
     cluster.run_for(SECOND);
     let map = get_map(&cluster, READER);
     assert!((map.version, &map.nodes, &map.shards) == (expected.version, &expected.nodes, &expected.shards));
+}
+
+#[test]
+fn continue_copy_of_shards_beside_pages_from_the_controller() {
+    let (mut cluster, answer, _, expected) = start_with_lost_pages();
+    let map = get_map(&cluster, READER);
+    cluster.send_directives(SOURCE, answer.clone());
+    // A page with one change arrives between any two answers of peers. These pages cover half of the shards.
+    for index in 0..PAGE_COUNT * SHARDS_PER_PAGE / 2 {
+        let (version, descriptors) = (map.version + index + 1, vec![build_child(&map, index)]);
+        let map_delta = Some(MapDelta { version, descriptors, ..MapDelta::default() });
+        cluster.send_directives(READER, Directives { map_delta, ..answer.clone() });
+        cluster.run_for(SECOND / 10);
+        cluster.run_node_calls(SECOND / 1_000_000);
+    }
+    let shards = &get_map(&cluster, READER).shards;
+    assert!(
+        *shards == expected.shards,
+        "shard count is {}; expected {}",
+        shards.len(),
+        expected.shards.len()
+    );
 }
