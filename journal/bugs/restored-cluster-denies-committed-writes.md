@@ -20,3 +20,5 @@ it would refuse the delayed writes of all other keys, and would reach only the s
 **Not covered.** A node of an earlier release, an existing bucket at cluster version 6, and an ID that was ahead of the clock by more than the time until the restore.
 
 **Tests.** [`migrations.rs`](../../crates/cli/tests/end_to_end/restore/migrations.rs) and `restore_into_buckets_whose_deletion_a_recovery_has_lost`.
+
+That rule first replaced this cluster's own failed outcomes too, which `open_the_fixture_of_each_release` showed. It now applies only to IDs without a stored outcome.

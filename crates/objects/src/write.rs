@@ -79,8 +79,10 @@ impl ObjectMachine {
             }
             None => rows.outcome,
         };
+        // An imported record replaces no outcome that this cluster has stored.
+        let undecided_record = record.as_ref().filter(|_| recorded.is_none());
         if let Some(sequence) =
-            self.find_restore_expiry(context, request, record.as_ref(), rows.record.sequence)
+            self.find_restore_expiry(context, request, undecided_record, rows.record.sequence)
             && !recorded.is_some_and(|recorded| {
                 matches!(
                     recorded.value.outcome,

@@ -51,7 +51,7 @@ fn survive_zone_loss_during_churn() {
 
 #[test]
 fn survive_zone_loss_behind_backlog() {
-    for seed in [2, 5, 6, 19, 84] {
+    for seed in [0, 1, 2, 3, 5, 6, 19, 84] {
         assert_eq!(
             run_backlog_seed(seed).failure,
             None,
