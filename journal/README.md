@@ -120,6 +120,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Named credentials](tenants.md)
 - [An independent trial of tenants, diagnosis, containers and clients](operations-trial.md)
 - [Text in records](text-records.md)
+- [Where the time goes on nine nodes](time-nine-nodes.md)
 - [Transport and threads](transport.md)
 - [Typed states for a replica's data and a follower's progress](typed-states.md)
 - [Uncached reads: direct I/O and io_uring](uncached-reads.md)

@@ -1,0 +1,53 @@
+# Where the time goes on nine nodes
+
+The job is `production.toml --tls`: 1,800 clients, data six times the memory, and a zone that loses power and returns. [600 nodes](time-600-nodes.md) have their own table.
+
+## The limit
+
+A survivor serves 1.5 times the rate per core. [A bare TCP and TLS server](datagrams.md#problem) takes about 15.5 µs per operation with its scans, [the work on cached data](roofline.md) at least 6.8,
+and 0.6 device reads at 4 µs another 2.4. That is 24.7 µs, or **27,000 operations/s per core**, by estimate. The disk's 24,000 IOPS allow about as many.
+A write needs two round trips of 2 ms and a sync, and a failover the failure timeout of 0.5 s.
+
+## Release 0.4.0
+
+Six runs of `13044570` at 9,200 operations/s per core, in this order, on an otherwise idle machine with 32 cores, with a `dist` build and one set of disk images on a tmpfs.
+No operation failed, and each took 81 to 83 µs. The median write took 11 to 13 ms. **No run met the p99 of 50 ms**, and the worst window was always within 10 s of the return.
+
+| Lost zone | Every shard writable | Worst write p99 before the loss | With the zone down | Around its return | Host's steal time |
+|--:|--:|--:|--:|--:|--:|
+| 0 | 0.78 s | 17 ms | 72 ms | 91 ms | 18 s |
+| 1 | 0.62 s | 15 ms | 99 ms | 129 ms | 1 s |
+| 2 | 0.71 s | 18 ms | 61 ms | 145 ms | 3 s |
+| 0 | 0.79 s | 18 ms | 59 ms | 108 ms | 10 s |
+| 1 | 0.71 s | 15 ms | 55 ms | 103 ms | 3 s |
+| 2 | 0.76 s | 23 ms | 63 ms | 100 ms | 2 s |
+
+## After the link and election fixes
+
+On nine nodes, [the fixes cost under 1% of CPU per operation](cost-of-link-and-election-fixes.md), and the p99 still missed. The profiles that chose the work of this release had
+**six nodes**, with the same data per node and the same 1,800 clients, because other work needed the remaining cores. Each column is one run of `6553bdc0` in the `release` profile with frame pointers,
+on an Intel Xeon (model 207), which is faster than the AMD EPYC of the other runs. Shares are `cpu-clock` samples of the four survivors over 6 s of the outage.
+
+| | Limit | 9,200 per core | 14,000 per core |
+|---|---|---|---|
+| Every shard writable | 0.5 s | 0.55 s | 0.71 s |
+| A create's p50; p99 in most seconds of the outage | 4.3 ms | 8; 15 ms | 17; 35 ms |
+| Worst window's write p99 at the return | | No return | **87 ms** |
+| Half; 90%; all of the shards repaired | | | 7; 11; 14 s |
+| Leaders are back | | | 15 to 17 s |
+| Computing: requests and objects | | 16% | 17% |
+| Computing: replication | | 13% | 9% |
+| Computing: engine | | 12% | 16% |
+| Computing: TLS; event loop and codec | | 5; 5% | 6; 6% |
+| Sending; the receiver's work, which loopback charges to the sender | | 5; 8% | 7; 9% |
+| Receiving and epoll | | 4% | 5% |
+| System calls for the disk; other kernel work | | 5; 2% | 5; 3% |
+| Merges; other threads | | 4; 5% | 5; 4% |
+| Idle | | 17% | 7% |
+| The worker waits for its core: outage; return | | 9% | 8; 15% |
+| A survivor's µs per operation | 24.7 | 60 | 43 |
+
+**The machines are busy, and no part dominates.** User-mode code takes over half of the core, and its hottest function after `memmove` 2%. The disks use at most two thirds of their limits.
+
+**The last were last because they had more work.** During the repair, snapshots take 4 to 8% of a survivor's core, and the busiest survivors run at 98%. No leader returned until the last shard was repaired,
+so they carried their extra load throughout.
