@@ -7,10 +7,8 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt;
-use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 use zonemeta_protocol::{ClusterId, Hello, SUPPORTED_VERSIONS, codec};
 
@@ -18,10 +16,9 @@ use crate::connector::{connect_addresses, record_handshake};
 use crate::frame_buffer::FrameBuffer;
 use crate::frame_writer::encode_frame;
 use crate::tls::{parse_cluster_id, parse_identity};
-use crate::{
-    FrameReader, FrameSocket, Identity, MAX_RESPONSE_BYTES, NODE_SERVER_NAME, Role, TlsContext,
-    TransportError,
-};
+use crate::tls_handshake::{AuthenticatedStream, accept_tls, connect_tls};
+use crate::tls_stream::TlsStream;
+use crate::{FrameReader, FrameSocket, Identity, MAX_RESPONSE_BYTES, Role, TlsContext, TransportError};
 
 const MAX_HELLO_BYTES: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -85,7 +82,7 @@ impl Default for DialOptions {
 /// A socket after the TLS handshake, if there is one.
 enum Socket {
     Tcp(TcpStream),
-    Tls(Box<TlsStream<TcpStream>>, Identity),
+    Tls(TlsStream, Identity),
 }
 
 /// A socket after the `Hello` exchange.
@@ -146,10 +143,7 @@ async fn dial_socket(address: &str, options: &DialOptions) -> Result<(Socket, So
     run_with_timeout("the TLS handshake", options.handshake_timeout, async {
         let socket = match &options.tls {
             None => Socket::Tcp(socket),
-            Some(tls) => {
-                let server_name = ServerName::try_from(NODE_SERVER_NAME).expect("a valid DNS name");
-                Socket::from_tls(tls.get_connector().connect(server_name, socket).await?.into(), tls)?
-            }
+            Some(tls) => Socket::from_tls(connect_tls(socket, tls.get_client_config()).await?, tls)?,
         };
         if let Some(identity) = socket.get_identity().filter(|identity| !identity.is_server()) {
             let message = format!("the remote certificate is for {identity}; expected a node or a proxy");
@@ -182,7 +176,7 @@ async fn authenticate_accepted_socket(
         return Err(TransportError::Closed);
     }
     run_with_timeout("the TLS handshake", HANDSHAKE_TIMEOUT, async {
-        Socket::from_tls(tls.get_acceptor().accept(socket).await?.into(), tls)
+        Socket::from_tls(accept_tls(socket, tls.get_server_config()).await?, tls)
     })
     .await
 }
@@ -193,14 +187,17 @@ fn is_closed_by_remote(socket: &TcpStream) -> bool {
 
 impl Socket {
     /// HTTP and gRPC have no `Hello`, so only this check keeps their callers from another cluster under the same CA.
-    fn from_tls(stream: TlsStream<TcpStream>, tls: &TlsContext) -> Result<Socket, TransportError> {
-        let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first());
+    fn from_tls(
+        (stream, certificate): AuthenticatedStream,
+        tls: &TlsContext,
+    ) -> Result<Socket, TransportError> {
         let (identity, cluster_id) = certificate
+            .as_ref()
             .ok_or_else(|| "the remote end sent no certificate".to_owned())
             .and_then(|certificate| Ok((parse_identity(certificate)?, parse_cluster_id(certificate)?)))
             .map_err(TransportError::Unauthenticated)?;
         compare_cluster_ids(tls.get_cluster_id(), cluster_id)?;
-        Ok(Socket::Tls(Box::new(stream), identity))
+        Ok(Socket::Tls(stream, identity))
     }
 
     fn get_identity(&self) -> Option<Identity> {
@@ -218,7 +215,7 @@ impl Socket {
                 Stream { read_half: Box::new(read_half), write_half: Box::new(write_half), identity }
             }
             Socket::Tls(stream, _) => {
-                let (read_half, write_half) = tokio::io::split(*stream);
+                let (read_half, write_half) = tokio::io::split(stream);
                 Stream { read_half: Box::new(read_half), write_half: Box::new(write_half), identity }
             }
         }
@@ -234,7 +231,7 @@ impl Handshake {
     pub fn register_socket(&mut self) -> io::Result<RawFd> {
         let socket = match &mut self.socket {
             Socket::Tcp(socket) => socket,
-            Socket::Tls(stream, _) => stream.get_mut().0,
+            Socket::Tls(stream, _) => &mut stream.socket,
         };
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         Ok(socket.as_raw_fd())
@@ -247,22 +244,16 @@ impl Handshake {
     }
 
     /// The result is not bound to the runtime.
-    pub fn into_frame_socket(self) -> Result<FrameSocket, TransportError> {
+    pub fn into_frame_socket(mut self) -> Result<FrameSocket, TransportError> {
         let remote_role = Role::from_identity(self.socket.get_identity());
         let (socket, tls) = match self.socket {
             Socket::Tcp(socket) => (socket, None),
-            Socket::Tls(stream, _) => match *stream {
-                TlsStream::Client(stream) => {
-                    let (socket, tls) = stream.into_inner();
-                    (socket, Some(Box::new(tls.into())))
-                }
-                TlsStream::Server(stream) => {
-                    let (socket, tls) = stream.into_inner();
-                    (socket, Some(Box::new(tls.into())))
-                }
-            },
+            Socket::Tls(stream, _) => {
+                let (socket, records) = stream.into_parts(&mut self.buffer.bytes)?;
+                (socket, Some(records))
+            }
         };
-        FrameSocket::new(socket.into_std()?, tls, self.buffer, self.remote_hello, remote_role)
+        Ok(FrameSocket::new(socket.into_std()?, tls, self.buffer, self.remote_hello, remote_role))
     }
 }
 

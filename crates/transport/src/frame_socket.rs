@@ -1,14 +1,15 @@
 //! A framed connection that never blocks, for an event loop.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use zonemeta_memory::{Reservation, prefetch_range, prefetch_value};
+use zonemeta_memory::{Reservation, prefetch_range};
 use zonemeta_protocol::{Hello, MonotonicTime};
 
 use crate::frame_buffer::{FrameBuffer, PARTIAL_FRAME_TIMEOUT, RETAINED_BUFFER_BYTES};
+use crate::tls_records::RecordLayer;
 use crate::{Role, TransportError};
 
 /// The most that one system call transfers.
@@ -34,7 +35,7 @@ pub struct FrameSocket {
     pub remote_hello: Hello,
     pub remote_role: Role,
     socket: TcpStream,
-    tls: Option<Box<rustls::Connection>>,
+    tls: Option<Box<RecordLayer>>,
     input: FrameBuffer,
     partial_frame_since: Option<MonotonicTime>,
     /// Queued frames, of which the first `written_bytes` are in the kernel or in `blocked_records`.
@@ -52,19 +53,15 @@ impl AsFd for FrameSocket {
 }
 
 impl FrameSocket {
-    /// `socket` is non-blocking. `input` and `tls` may hold bytes that followed the `Hello`.
+    /// `socket` is non-blocking. `input` may hold bytes that followed the `Hello`.
     pub(crate) fn new(
         socket: TcpStream,
-        mut tls: Option<Box<rustls::Connection>>,
-        mut input: FrameBuffer,
+        tls: Option<Box<RecordLayer>>,
+        input: FrameBuffer,
         remote_hello: Hello,
         remote_role: Role,
-    ) -> Result<FrameSocket, TransportError> {
-        if let Some(tls) = &mut tls {
-            tls.set_buffer_limit(None);
-            move_plaintext(tls, &mut input.bytes)?;
-        }
-        Ok(FrameSocket {
+    ) -> FrameSocket {
+        FrameSocket {
             remote_hello,
             remote_role,
             socket,
@@ -75,7 +72,7 @@ impl FrameSocket {
             written_bytes: 0,
             blocked_records: Vec::new(),
             is_write_blocked: false,
-        })
+        }
     }
 
     pub fn describe_remote_address(&self) -> String {
@@ -106,39 +103,36 @@ impl FrameSocket {
         _ = rustix::net::sockopt::set_tcp_quickack(&self.socket, false);
     }
 
-    /// Starts loading what queueing and writing a frame use. Thousands of connections exceed the processor's cache.
+    /// Starts loading what queueing a frame uses. Thousands of connections exceed the processor's cache.
     #[inline]
     pub fn prefetch_output(&self) {
-        self.prefetch_state(self.output.as_ptr_range().end);
+        prefetch_range(self.output.as_ptr_range().end.addr(), PREFETCHED_FRAME_BYTES);
     }
 
+    /// Starts loading what [`FrameSocket::write_frames`] uses.
     #[inline]
-    fn prefetch_state(&self, frame: *const u8) {
-        prefetch_range(frame.addr(), PREFETCHED_FRAME_BYTES);
-        self.tls.as_deref().into_iter().for_each(prefetch_value);
+    pub fn prefetch_write(&self) {
+        prefetch_range(self.output.as_ptr().addr(), self.output.len().min(PREFETCHED_FRAME_BYTES));
+        self.tls.as_deref().into_iter().for_each(RecordLayer::prefetch_sending_key);
     }
 
     /// Makes one system call. Returns how much of the kernel's buffer it took.
     pub fn receive_bytes(&mut self, buffers: &mut SocketBuffers) -> Result<Received, TransportError> {
         // The cache misses overlap the system call.
-        self.prefetch_state(self.input.bytes.as_ptr());
-        let mut received = match self.socket.read(&mut buffers.received) {
+        prefetch_range(self.input.bytes.as_ptr().addr(), PREFETCHED_FRAME_BYTES);
+        self.tls.as_deref().into_iter().for_each(RecordLayer::prefetch_receiving_key);
+        let received = match self.socket.read(&mut buffers.received) {
             Ok(0) => return Err(TransportError::Closed),
-            Ok(size_bytes) => &buffers.received[..size_bytes],
+            Ok(size_bytes) => &mut buffers.received[..size_bytes],
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(Received::Nothing),
             Err(error) => return Err(error.into()),
         };
         let result = if received.len() == CHUNK_BYTES { Received::Part } else { Received::All };
         self.input.discard_consumed_bytes();
-        if self.tls.is_none() {
-            self.input.bytes.extend_from_slice(received);
-        }
-        while let Some(tls) = self.tls.as_mut().filter(|_| !received.is_empty()) {
-            if tls.read_tls(&mut received)? == 0 {
-                return Err(TransportError::Closed);
-            }
-            tls.process_new_packets().map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
-            move_plaintext(tls, &mut self.input.bytes)?;
+        match &mut self.tls {
+            None => self.input.bytes.extend_from_slice(received),
+            Some(tls) if tls.is_closed() => return Err(TransportError::Closed),
+            Some(tls) => tls.decrypt_bytes(received, &mut self.input.bytes)?,
         }
         if self.input.skip_refused_bytes() {
             self.partial_frame_since = None;
@@ -193,11 +187,8 @@ impl FrameSocket {
         if let Some(tls) = &mut self.tls {
             let mut chunks = self.output[self.written_bytes..].chunks(CHUNK_BYTES);
             while let Some(chunk) = chunks.next().filter(|_| self.blocked_records.is_empty()) {
-                tls.writer().write_all(chunk)?;
                 buffers.encrypted.clear();
-                while tls.wants_write() {
-                    tls.write_tls(&mut buffers.encrypted)?;
-                }
+                tls.encrypt_bytes(chunk, &mut buffers.encrypted)?;
                 let accepted_bytes = write_available(&self.socket, &buffers.encrypted)?;
                 self.blocked_records = buffers.encrypted[accepted_bytes..].to_vec();
                 self.written_bytes += chunk.len();
@@ -223,20 +214,6 @@ pub enum Received {
     Part,
     /// Only the end of the stream may remain.
     All,
-}
-
-fn move_plaintext(tls: &mut rustls::Connection, output: &mut Vec<u8>) -> io::Result<()> {
-    let mut reader = tls.reader();
-    loop {
-        let chunk = match reader.fill_buf() {
-            Ok([]) => return Ok(()),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
-            result => result?,
-        };
-        let size_bytes = chunk.len();
-        output.extend_from_slice(chunk);
-        reader.consume(size_bytes);
-    }
 }
 
 /// Returns how many of `bytes` the kernel accepted.

@@ -19,6 +19,9 @@ mod poller;
 mod positional_frames;
 mod resolver;
 mod tls;
+mod tls_handshake;
+mod tls_records;
+mod tls_stream;
 
 pub use clock::{PreciseTimer, read_clocks, read_monotonic_clock};
 pub use connection::{

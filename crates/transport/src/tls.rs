@@ -10,7 +10,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsConnector;
 use zonemeta_protocol::ClusterId;
 
 use crate::identity::parse_cluster_name;
@@ -68,8 +68,8 @@ struct Credentials {
     /// From the certificate, an earlier one or [`TlsContext::bind_cluster`]. It never changes once it is set.
     cluster_id: Option<ClusterId>,
     expiry_time_s: i64,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    client_config: Arc<ClientConfig>,
+    server_config: Arc<ServerConfig>,
     roots: Arc<RootCertStore>,
     chain: Vec<CertificateDer<'static>>,
 }
@@ -78,7 +78,7 @@ impl Credentials {
     /// Verifies the certificate as a remote end with the same CA file would now.
     fn verify_certificate(&self) -> Result<(), webpki::Error> {
         let certificate = webpki::EndEntityCert::try_from(&self.chain[0])?;
-        let algorithms = self.acceptor.config().crypto_provider().signature_verification_algorithms.all;
+        let algorithms = self.server_config.crypto_provider().signature_verification_algorithms.all;
         let verify_usage = |usage| {
             let (roots, intermediates) = (&self.roots.roots, &self.chain[1..]);
             certificate
@@ -161,11 +161,15 @@ impl TlsContext {
     }
 
     pub fn get_connector(&self) -> TlsConnector {
-        self.0.read().unwrap().connector.clone()
+        self.get_client_config().into()
     }
 
-    pub(crate) fn get_acceptor(&self) -> TlsAcceptor {
-        self.0.read().unwrap().acceptor.clone()
+    pub(crate) fn get_client_config(&self) -> Arc<ClientConfig> {
+        self.0.read().unwrap().client_config.clone()
+    }
+
+    pub(crate) fn get_server_config(&self) -> Arc<ServerConfig> {
+        self.0.read().unwrap().server_config.clone()
     }
 }
 
@@ -267,16 +271,18 @@ fn build_credentials(
     // A node would select P-384 if it were offered, which costs more than the rest of the handshake.
     let mut provider = Arc::unwrap_or_clone(provider);
     provider.kx_groups.retain(|group| group.name() == rustls::NamedGroup::X25519);
-    let client = ClientConfig::builder_with_provider(provider.into())
+    let mut client = ClientConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots.clone())
         .with_client_auth_cert(chain.clone(), key)?;
+    // For the record layer.
+    (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
     Ok(Credentials {
         identity,
         cluster_id,
         expiry_time_s,
-        connector: Arc::new(client).into(),
-        acceptor: Arc::new(server).into(),
+        client_config: Arc::new(client),
+        server_config: Arc::new(server),
         roots,
         chain,
     })

@@ -211,8 +211,10 @@ impl ClientConnections {
                 break;
             }
             let Reverse((_, token)) = self.write_deadlines.pop().expect("the heap has a deadline");
-            if let Some(&Reverse((_, next_token))) = self.write_deadlines.peek() {
-                self.sockets.prefetch_entry(next_token);
+            if let Some(Reverse((_, next_token))) = self.write_deadlines.peek()
+                && let Some(next_client) = self.sockets.entries.get(next_token)
+            {
+                next_client.socket.prefetch_write();
             }
             let client = self.sockets.entries.get_mut(&token).expect("a current deadline has a socket");
             client.state.write_at = None;
