@@ -82,6 +82,7 @@ impl BackgroundThread {
         if self.class == WriteClass::Scrub || !self.store.options.rotates_cores {
             lower_thread_priority();
         }
+        let _cache = zonemeta_memory::ThreadCache::enable_large_blocks();
         start_slice(&self.scheduler);
         if catch_unwind(AssertUnwindSafe(|| work(self))).is_err() {
             self.store.coordinator.record_failure(&io::Error::other("a background thread panicked").into());

@@ -37,6 +37,7 @@ fn keep_contents_of_reused_blocks_and_return_all_memory() {
     let mut buffers = vec![Vec::new(); 251];
     for step in 0..100_000usize {
         let (index, size_bytes) = (step * step % buffers.len(), step * 7919 % 1300);
+        let size_bytes = if step % 50 == 0 { size_bytes << (step / 50 % 11) } else { size_bytes };
         let buffer = &mut buffers[index];
         assert!(buffer.iter().all(|&byte| byte == index as u8), "step {step}");
         if step % 3 == 0 {
@@ -60,4 +61,17 @@ fn cache_bounded_memory_only_while_enabled() {
     assert_eq!(measure_cached_bytes(), 0);
     let _cache = ThreadCache::enable_cache();
     assert_eq!(measure_cached_bytes(), 256 << 10);
+}
+
+#[test]
+fn replace_unused_large_blocks_within_one_limit() {
+    let (initial_bytes, _cache) = (ALLOCATED_BYTES.get(), ThreadCache::enable_large_blocks());
+    let allocate_buffers = |size_bytes, count| black_box(vec![vec![1u8; size_bytes]; count]);
+    drop(allocate_buffers(256 << 10, 40));
+    assert_eq!(ALLOCATED_BYTES.get() - initial_bytes, 4 << 20);
+    (0..4).for_each(|_| drop(allocate_buffers(100_000, 10)));
+    let cached_bytes = ALLOCATED_BYTES.get();
+    assert!(cached_bytes - initial_bytes <= 4 << 20);
+    let buffers: [_; 10] = std::array::from_fn(|_| black_box(vec![1u8; 110_000]));
+    assert_eq!(ALLOCATED_BYTES.get(), cached_bytes, "{} buffers did not reuse blocks", buffers.len());
 }

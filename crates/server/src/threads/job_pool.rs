@@ -33,6 +33,8 @@ impl JobPool {
                 if !is_foreground {
                     zonemeta_engine::lower_thread_priority();
                 }
+                // The read pool has many threads, whose caches would add up.
+                let _cache = (!is_foreground).then(zonemeta_memory::ThreadCache::enable_large_blocks);
                 let mut monitor = ReadMonitor::default();
                 loop {
                     let (worker_index, jobs) = queue.take_item();
