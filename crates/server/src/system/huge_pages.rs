@@ -18,7 +18,7 @@ const BUDGET_SHARE_DIVISOR: usize = 8;
 /// A page that starts with this many zeros counts as unused. One that a collapse has added has only zeros.
 const SAMPLE_BYTES: usize = 64;
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
-/// A fully resident region is sampled in one of this many scans, to find the added pages that have come into use.
+/// A region with added pages is sampled in one of this many scans, to find those that have come into use.
 const SCANS_PER_SAMPLE: usize = 16;
 /// A collapse that takes longer than this has copied its region, and the thread then pauses for a multiple of the time.
 const MIN_COPY_TIME: Duration = Duration::from_micros(200);
@@ -36,6 +36,14 @@ struct PageBudget {
 }
 
 impl PageBudget {
+    /// Returns whether the region's count of used pages could admit it, or is due to release some of its added pages.
+    fn needs_sample(&self, index: usize, resident_count: usize, scan_index: usize) -> bool {
+        let max_missing_count =
+            (self.remaining_count / BUDGET_SHARE_DIVISOR).min(REGION_PAGE_COUNT - MIN_USED_PAGE_COUNT);
+        (1..=max_missing_count).contains(&(REGION_PAGE_COUNT - resident_count))
+            || self.unused_counts[index] > 0 && (scan_index + index).is_multiple_of(SCANS_PER_SAMPLE)
+    }
+
     /// Returns whether the region may be collapsed, and then charges the pages that this adds. `used_count` is `None` if
     /// the region was not sampled.
     fn admit_region(&mut self, index: usize, resident_count: usize, used_count: Option<usize>) -> bool {
@@ -106,10 +114,7 @@ fn parse_advised_mappings(smaps: &str) -> Vec<Range<usize>> {
 fn collapse_regions(heap: Range<usize>, budget: &mut PageBudget, scan_index: usize) -> io::Result<()> {
     for (index, start) in heap.step_by(REGION_BYTES).enumerate() {
         let pages = list_resident_pages(start)?;
-        let is_sampled = match pages.len() {
-            REGION_PAGE_COUNT => (scan_index + index).is_multiple_of(SCANS_PER_SAMPLE),
-            resident_count => resident_count >= MIN_USED_PAGE_COUNT,
-        };
+        let is_sampled = budget.needs_sample(index, pages.len(), scan_index);
         let used_count = is_sampled.then(|| count_used_pages(&pages)).transpose()?;
         if budget.admit_region(index, pages.len(), used_count) {
             let (region, started_at) = (start..start + REGION_BYTES, Instant::now());
@@ -181,6 +186,19 @@ mod tests {
         assert_eq!(budget.remaining_count, 710);
         assert!(!budget.admit_region(0, 0, None) && !budget.admit_region(1, 0, None));
         assert_eq!(budget.remaining_count, 850);
+    }
+
+    #[test]
+    fn sample_only_regions_that_may_be_admitted_or_have_added_pages() {
+        let mut budget = build_budget(2, 900);
+        assert!(budget.admit_region(0, 412, Some(412)));
+        let count_samples = |index, resident_count| {
+            (0..SCANS_PER_SAMPLE)
+                .filter(|&scan_index| budget.needs_sample(index, resident_count, scan_index))
+                .count()
+        };
+        assert_eq!([512, 412, 411].map(|resident_count| count_samples(0, resident_count)), [1, 16, 1]);
+        assert_eq!([512, 412, 411].map(|resident_count| count_samples(1, resident_count)), [0, 16, 0]);
     }
 
     #[test]
