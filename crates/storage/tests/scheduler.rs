@@ -196,6 +196,16 @@ fn rarely_probe_a_known_limit_while_the_engine_is_not_behind() {
 }
 
 #[test]
+fn pass_an_outdated_limit_that_starves_merges() {
+    let mut model = Model { is_engine_current: true, ..Model::new(14, &[WriteClass::Compaction]) };
+    model.run_seconds(30);
+    model.disk_bytes_per_second = 32 * MIB;
+    model.run_seconds(12);
+    let summary = model.run_seconds(3);
+    assert!(summary.compaction_rate > 1.7 * (LOG_BYTES_PER_SECOND / MIB) as f64, "{summary:?}");
+}
+
+#[test]
 fn follow_a_limit_that_changes() {
     let mut model = Model::new(0, &[WriteClass::Flush]);
     for disk_mib_s in [32, 128, 16, 64] {

@@ -33,6 +33,9 @@ const MAX_CREDIT: Duration = Duration::from_millis(10);
 /// which is above its write amplification. Faster work would only take the disk and the core from requests in bursts.
 const FLUSH_RATE_FACTOR: f64 = 1.25;
 const ENGINE_RATE_FACTOR: f64 = 3.0;
+/// A flush writes about 0.75 times the log, and the first merge of its rows as much again. With a budget below this
+/// multiple of the log's rate, merges that wait therefore never catch up.
+const MIN_ENGINE_RATE_FACTOR: f64 = 1.75;
 /// A worker keeps its share of the repair budget for this long after it has used it.
 const REPAIR_SHARE_RETENTION: Duration = Duration::from_millis(500);
 
@@ -324,7 +327,10 @@ impl IoScheduler {
         let throughput = (demand.size_bytes + read_demand.size_bytes) as f64 / duration_s;
         let state = self.estimator.finish_interval(throughput, self.urgency == Urgency::RejectingWrites);
         // Repair that a leader receives is a backlog too, but no reason for the engine to write faster.
-        let urgency = if now < self.receive_active_until {
+        // Likewise for starved merges. The latest stall may date from a time at which the log took more of the disk.
+        let are_merges_starved = now < self.merge_active_until
+            && self.budget.get_bytes_per_second() < MIN_ENGINE_RATE_FACTOR * self.log_bytes_per_second;
+        let urgency = if now < self.receive_active_until || are_merges_starved {
             demand.urgency.max(Urgency::Behind)
         } else {
             demand.urgency
