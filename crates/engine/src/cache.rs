@@ -2,19 +2,25 @@
 //! invalidate nothing.
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use bytes::Bytes;
+use crossbeam_utils::CachePadded;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
 use crate::shared_slice::SharedSlice;
+use crate::table::OpenBlock;
 
 /// The slot, hash bucket and reference count of an entry, and its share of evicted entries' history.
 const ENTRY_OVERHEAD_BYTES: u64 = 160;
 /// A shard grows its hash table under its lock, so shards stay small enough for that to be brief.
 const SHARD_BYTES: usize = 8 << 20;
 const MAX_SHARD_COUNT: usize = 1024;
+/// A full row cache takes one row in this many. Most rows are evicted before their second read, and a popular one soon
+/// gets another chance.
+const ROW_ADMISSION_INTERVAL: u32 = 8;
 
 #[derive(Clone)]
 struct SizeWeighter;
@@ -45,9 +51,9 @@ impl Weighter<u64, CachedRow> for SizeWeighter {
     }
 }
 
-impl Weighter<(u64, usize), SharedSlice> for SizeWeighter {
-    fn weight(&self, _: &(u64, usize), block: &SharedSlice) -> u64 {
-        estimate_entry_bytes(block)
+impl Weighter<(u64, usize), OpenBlock> for SizeWeighter {
+    fn weight(&self, _: &(u64, usize), block: &OpenBlock) -> u64 {
+        estimate_entry_bytes(&block.bytes)
     }
 }
 
@@ -55,8 +61,12 @@ pub struct Caches {
     /// By key hash, so a row from a newer table replaces its predecessor.
     rows: SizedCache<u64, CachedRow>,
     /// By table ID and block index.
-    blocks: SizedCache<(u64, usize), SharedSlice>,
+    blocks: SizedCache<(u64, usize), OpenBlock>,
     capacity_bytes: usize,
+    /// As of the latest [`Caches::reserve_memory`].
+    is_row_cache_full: AtomicBool,
+    /// The rows that were offered to the full cache. Threads may lose each other's updates.
+    offered_row_count: CachePadded<AtomicU32>,
 }
 
 fn create_cache<K: Eq + std::hash::Hash, V: Clone>(
@@ -83,7 +93,13 @@ fn divide_capacity(capacity_bytes: usize) -> (usize, usize) {
 impl Caches {
     pub fn new(capacity_bytes: usize) -> Caches {
         let (row_bytes, block_bytes) = divide_capacity(capacity_bytes);
-        Caches { rows: create_cache(row_bytes, 512), blocks: create_cache(block_bytes, 4096), capacity_bytes }
+        Caches {
+            rows: create_cache(row_bytes, 512),
+            blocks: create_cache(block_bytes, 4096),
+            capacity_bytes,
+            is_row_cache_full: false.into(),
+            offered_row_count: CachePadded::default(),
+        }
     }
 
     /// Shrinks the caches by the memory of indexes, filters and the buffers that snapshots keep, to no less than an eighth.
@@ -92,6 +108,7 @@ impl Caches {
         let (row_bytes, block_bytes) = divide_capacity(capacity_bytes);
         self.rows.set_capacity(row_bytes as u64);
         self.blocks.set_capacity(block_bytes as u64);
+        self.is_row_cache_full.store(self.rows.weight() >= row_bytes as u64 / 8 * 7, Ordering::Relaxed);
     }
 
     #[inline]
@@ -103,6 +120,13 @@ impl Caches {
     }
 
     pub fn insert_row(&self, table_id: u64, hash: u64, key: &[u8], value: &[u8]) {
+        if self.is_row_cache_full.load(Ordering::Relaxed) {
+            let count = self.offered_row_count.load(Ordering::Relaxed).wrapping_add(1);
+            self.offered_row_count.store(count, Ordering::Relaxed);
+            if !count.is_multiple_of(ROW_ADMISSION_INTERVAL) {
+                return;
+            }
+        }
         let Ok(contents) = SharedSlice::create_with(key.len() + value.len(), |contents| {
             contents[..key.len()].copy_from_slice(key);
             contents[key.len()..].copy_from_slice(value);
@@ -111,25 +135,45 @@ impl Caches {
         self.rows.insert(hash, CachedRow { table_id, key_length: key.len(), contents });
     }
 
-    pub fn get_block(&self, table_id: u64, block_index: usize) -> Option<SharedSlice> {
-        self.blocks.get(&(table_id, block_index)).inspect(|block| block.prefetch(PREFETCHED_BYTES))
+    pub fn get_block(&self, table_id: u64, block_index: usize) -> Option<OpenBlock> {
+        self.blocks.get(&(table_id, block_index)).inspect(|block| block.bytes.prefetch(PREFETCHED_BYTES))
     }
 
-    pub fn insert_block(&self, table_id: u64, block_index: usize, block: SharedSlice) {
+    pub fn insert_block(&self, table_id: u64, block_index: usize, block: OpenBlock) {
         self.blocks.insert((table_id, block_index), block);
     }
 
-    pub fn get_truncated_block(&self, table_id: u64, block_index: usize) -> Option<SharedSlice> {
+    pub fn get_truncated_block(&self, table_id: u64, block_index: usize) -> Option<OpenBlock> {
         self.get_block(table_id, block_index | TRUNCATED_BLOCK_BIT)
     }
 
     /// It is small, so [`Caches::remove_blocks`] leaves it to eviction.
-    pub fn insert_truncated_block(&self, table_id: u64, block_index: usize, block: SharedSlice) {
+    pub fn insert_truncated_block(&self, table_id: u64, block_index: usize, block: OpenBlock) {
         self.insert_block(table_id, block_index | TRUNCATED_BLOCK_BIT, block);
     }
 
     /// Frees memory for reuse, which costs less than the fresh pages of a growing cache.
     pub fn remove_blocks(&self, table_id: u64, block_count: usize) {
         (0..block_count).for_each(|block_index| drop(self.blocks.remove(&(table_id, block_index))));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn admit_only_some_rows_once_the_cache_is_full() {
+        let caches = Caches::new(1 << 20);
+        let count_admitted_rows = |hashes: std::ops::Range<u64>| {
+            caches.reserve_memory(0);
+            let is_admitted = |&hash: &u64| {
+                caches.insert_row(1, hash, b"key", b"value");
+                caches.get_value(1, hash, b"key").is_some()
+            };
+            hashes.filter(is_admitted).count()
+        };
+        assert_eq!(count_admitted_rows(0..10_000), 10_000);
+        assert_eq!(count_admitted_rows(10_000..10_800), 100);
     }
 }

@@ -42,7 +42,7 @@ pub fn count_common_bytes(left: &[u8], right: &[u8]) -> usize {
 
 /// Returns how many of the ascending `heads` are at most `head`. Each step compares three, whose cache misses overlap.
 #[inline]
-fn count_heads_up_to(heads: &[u128], head: u128) -> usize {
+pub fn count_heads_up_to(heads: &[u128], head: u128) -> usize {
     let (mut start, mut length) = (0, heads.len());
     while length > 4 {
         let step = length / 4;
@@ -57,8 +57,18 @@ fn count_heads_up_to(heads: &[u128], head: u128) -> usize {
 /// `get_key` is called only for keys that share their head with `key`.
 #[inline]
 pub fn find_floor<'a>(heads: &[u128], key: &[u8], get_key: impl Fn(usize) -> &'a [u8]) -> usize {
+    find_floor_below(heads, count_heads_up_to(heads, get_head(key)), key, get_key)
+}
+
+/// Like [`find_floor`], if `high` of the heads are at most that of `key`.
+#[inline]
+pub fn find_floor_below<'a>(
+    heads: &[u128],
+    mut high: usize,
+    key: &[u8],
+    get_key: impl Fn(usize) -> &'a [u8],
+) -> usize {
     let head = get_head(key);
-    let mut high = count_heads_up_to(heads, head);
     if high > 0 && heads[high - 1] == head {
         let mut width = 1;
         while width < high && heads[high - 1 - width] == head {

@@ -37,7 +37,7 @@ impl Default for EngineOptions {
             block_bytes: 4000,
             partition_bytes: 64 << 20,
             partition_count: 128,
-            combined_merge_bytes: 1 << 20,
+            combined_merge_bytes: 4 << 20,
             max_skipped_count: 16_384,
             min_tombstone_span_count: 128,
             hash_seed: 0,

@@ -73,6 +73,19 @@ impl BlockReads {
         true
     }
 
+    /// Calls `visit` with the offset and the bytes of the latest read, if that is finished and of `source`. `visit` must not
+    /// use these reads.
+    #[inline]
+    pub fn visit_latest_read<T>(
+        &self,
+        source: &dyn BlockSource,
+        visit: impl FnOnce(usize, &[u8]) -> T,
+    ) -> Option<T> {
+        let state = self.lock_state();
+        let read = state.reads.last().filter(|read| std::ptr::addr_eq(Arc::as_ptr(&read.source), source))?;
+        Some(visit(read.extent.start, read.bytes.as_ref()?))
+    }
+
     pub fn add_read(&self, source: Arc<dyn BlockSource>, extent: Range<usize>) {
         let mut state = self.lock_state();
         let total_bytes = extent.len() + state.reads.iter().map(|read| read.extent.len()).sum::<usize>();

@@ -71,6 +71,10 @@ pub trait FileReader: Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Fills `buffer` only if that needs no wait for the disk, and returns whether it did.
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool;
+    /// Like [`FileReader::read_at`], for bytes that no request needs. It bypasses the page cache if a [`crate::ReadRing`] does.
+    fn read_once_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_at(offset, buffer)
+    }
     /// Starts loading bytes that [`FileReader::read_at`] will soon ask for.
     fn start_read(&self, _offset: u64, _length: usize) {}
     /// Chooses whether a [`crate::ReadRing`] bypasses the page cache, where the file allows it.

@@ -2,7 +2,7 @@
 
 use std::io::Read;
 use std::num::NonZeroU64;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::OnceLock;
@@ -16,7 +16,7 @@ use rustix::io::{Errno, ReadWriteFlags};
 use crate::{BLOCK_BYTES, DiskSpace, File, FileReader, FileSystem};
 
 /// After this many consecutive hits, a file is read without a check of the page cache.
-const UNCHECKED_HIT_COUNT: i32 = 256;
+const UNCHECKED_HIT_COUNT: i32 = 32;
 /// After this many consecutive misses, only one read of a file in [`MISS_SAMPLE_INTERVAL`] tries the page cache.
 const SAMPLED_MISS_COUNT: i32 = 32;
 const MISS_SAMPLE_INTERVAL: i32 = 16;
@@ -244,7 +244,7 @@ impl File for OsFile {
 
 struct OsReader {
     /// Opened when `is_direct` is first set.
-    direct_file: OnceLock<Option<OwnedFd>>,
+    direct_file: OnceLock<Option<fs::File>>,
     is_direct: AtomicBool,
     /// The consecutive hits of [`FileReader::try_read_at`], or minus its misses. Threads may lose each other's updates.
     hit_streak: AtomicI32,
@@ -289,8 +289,7 @@ impl FileReader for OsReader {
                 OsReader::open(&self.path)
                     .ok()
                     .filter(|reader| reader.may_keep_descriptor() && reader.try_enable_direct())?
-                    .file
-                    .into(),
+                    .file,
             )
         };
         let is_direct = is_direct && self.direct_file.get_or_init(open_file).is_some();
@@ -298,8 +297,15 @@ impl FileReader for OsReader {
     }
 
     fn get_ring_descriptor(&self) -> Option<BorrowedFd<'_>> {
-        let direct_file = self.is_direct.load(Ordering::Acquire).then(|| self.direct_file.get()?.as_ref());
-        Some(direct_file.flatten().map_or(self.file.as_fd(), OwnedFd::as_fd))
+        Some(self.get_direct_file().unwrap_or(&self.file).as_fd())
+    }
+
+    /// Any error is left to the read through the page cache.
+    fn read_once_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        match self.get_direct_file().map(|file| read_aligned_blocks(file, BLOCK_BYTES, offset, buffer)) {
+            Some(Ok(())) => Ok(()),
+            _ => self.read_at(offset, buffer),
+        }
     }
 
     fn start_read(&self, offset: u64, length: usize) {
@@ -331,6 +337,21 @@ impl FileReader for ReopeningReader {
     }
 }
 
+/// Fills `buffer` by one read whose offset and length are extended to multiples of `block_bytes`.
+fn read_aligned_blocks(
+    file: &fs::File,
+    block_bytes: usize,
+    offset: u64,
+    buffer: &mut [u8],
+) -> io::Result<()> {
+    let (skipped_bytes, mut allocation) = (offset as usize % block_bytes, Vec::new());
+    let blocks = align_buffer(&mut allocation, (skipped_bytes + buffer.len()).next_multiple_of(block_bytes));
+    let length = file.read_at(blocks, offset - skipped_bytes as u64)?;
+    let bytes = blocks[..length].get(skipped_bytes..skipped_bytes + buffer.len());
+    buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
+    Ok(())
+}
+
 /// A reader with `O_DIRECT`.
 struct DirectReader {
     reader: OsReader,
@@ -345,23 +366,17 @@ impl FileReader for DirectReader {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let DirectReader { ref reader, block_bytes } = *self;
-        let (skipped_bytes, mut allocation) = (offset as usize % block_bytes, Vec::new());
-        let blocks =
-            align_buffer(&mut allocation, (skipped_bytes + buffer.len()).next_multiple_of(block_bytes));
-        let length = match reader.file.read_at(blocks, offset - skipped_bytes as u64) {
+        match read_aligned_blocks(&reader.file, block_bytes, offset, buffer) {
             // The device or the file system needs a larger alignment.
             Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => {
                 rustix::fs::fcntl_setfl(
                     &reader.file,
                     rustix::fs::fcntl_getfl(&reader.file)? - OFlags::DIRECT,
                 )?;
-                return reader.read_at(offset, buffer);
+                reader.read_at(offset, buffer)
             }
-            result => classify_read_error(result, "read", &reader.path)?,
-        };
-        let bytes = blocks[..length].get(skipped_bytes..skipped_bytes + buffer.len());
-        buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
-        Ok(())
+            result => classify_read_error(result, "read", &reader.path),
+        }
     }
 
     fn try_read_at(&self, _offset: u64, _buffer: &mut [u8]) -> bool {
@@ -382,6 +397,10 @@ impl OsReader {
             file,
             path: path.into(),
         })
+    }
+
+    fn get_direct_file(&self) -> Option<&fs::File> {
+        self.is_direct.load(Ordering::Acquire).then(|| self.direct_file.get()?.as_ref())?
     }
 
     fn may_keep_descriptor(&self) -> bool {
@@ -421,6 +440,20 @@ mod tests {
         _ = rustix::fs::fcntl_setfl(&reader.file, OFlags::DIRECT);
         DirectReader { reader, block_bytes: 8 }.read_at(9, &mut actual).unwrap();
         assert_eq!(actual, expected);
+    }
+
+    #[test]
+    fn read_the_same_bytes_with_and_without_the_page_cache() {
+        let reader = OsReader::open(&std::env::current_exe().unwrap()).unwrap();
+        reader.set_direct_reads(true);
+        let (last_offset, mut expected, mut actual) =
+            (reader.get_length().unwrap() - 9000, [0; 9000], [0; 9000]);
+        for offset in [0, 4095, last_offset] {
+            reader.read_at(offset, &mut expected).and(reader.read_once_at(offset, &mut actual)).unwrap();
+            assert_eq!(actual, expected, "offset={offset}");
+        }
+        let error = reader.read_once_at(last_offset + 1, &mut actual).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::UnexpectedEof);
     }
 
     #[test]

@@ -26,7 +26,9 @@ pub trait RingTask {
 
 struct StartedTask<T> {
     task: T,
+    /// The reads that have not ended, and those that still have a slot.
     unfinished_count: usize,
+    uncopied_count: usize,
     started_at: Instant,
 }
 
@@ -43,6 +45,8 @@ pub struct ReadRing<T> {
     started_tasks: Vec<Option<StartedTask<T>>>,
     free_task_indexes: Vec<usize>,
     queued_tasks: VecDeque<T>,
+    /// The slot and the length of each read that has ended.
+    finished_reads: VecDeque<(usize, usize)>,
 }
 
 impl<T: RingTask> ReadRing<T> {
@@ -67,6 +71,7 @@ impl<T: RingTask> ReadRing<T> {
             started_tasks: (0..SLOT_COUNT).map(|_| None).collect(),
             free_task_indexes: (0..SLOT_COUNT).collect(),
             queued_tasks: VecDeque::new(),
+            finished_reads: VecDeque::new(),
         })
     }
 
@@ -117,8 +122,12 @@ impl<T: RingTask> ReadRing<T> {
                 .expect("the queue has an entry for each slot");
             unfinished_count += 1;
         }
-        self.started_tasks[task_index] =
-            Some(StartedTask { task, unfinished_count, started_at: Instant::now() });
+        self.started_tasks[task_index] = Some(StartedTask {
+            task,
+            unfinished_count,
+            uncopied_count: unfinished_count,
+            started_at: Instant::now(),
+        });
     }
 
     /// After a transient error, the entries stay queued for the next call.
@@ -130,8 +139,8 @@ impl<T: RingTask> ReadRing<T> {
         }
     }
 
-    /// Appends the tasks whose reads have all ended to `finished_tasks`.
-    pub fn collect_tasks(&mut self, finished_tasks: &mut Vec<T>) {
+    /// Finds the reads that have ended. Call [`ReadRing::take_finished_task`] afterwards, until it returns `None`.
+    pub fn collect_reads(&mut self) {
         // The remaining completions of a call cause no further signal. The flag can be set although none remains.
         for _ in 0..(SLOT_COUNT - self.free_slots.len()).div_ceil(MAX_COMPLETIONS_PER_CALL) {
             if self.ring.submission().taskrun() {
@@ -140,9 +149,20 @@ impl<T: RingTask> ReadRing<T> {
         }
         for completion in self.ring.completion() {
             let slot = completion.user_data() as usize;
+            self.started_tasks[self.slots[slot].0]
+                .as_mut()
+                .expect("a read belongs to a task")
+                .unfinished_count -= 1;
+            self.finished_reads.push_back((slot, completion.result().max(0) as usize));
+        }
+    }
+
+    /// Returns a task whose reads have all ended. Its bytes are copied only now, so that they are in the processor's cache.
+    pub fn take_finished_task(&mut self) -> Option<T> {
+        loop {
+            let (slot, length) = self.finished_reads.pop_front()?;
             let (task_index, read_index) = self.slots[slot];
             let started = self.started_tasks[task_index].as_mut().expect("a read belongs to a task");
-            let length = completion.result().max(0) as usize;
             // SAFETY: The read has completed, and has written at most the slot.
             let bytes = unsafe { std::slice::from_raw_parts(self.buffers.add(slot * SLOT_BYTES), length) };
             let mut state = started.task.get_block_reads().lock_state();
@@ -152,10 +172,10 @@ impl<T: RingTask> ReadRing<T> {
             state.needs_blocking_read |= read.bytes.is_none();
             drop(state);
             self.free_slots.push(slot);
-            started.unfinished_count -= 1;
-            if let Some(started) = self.started_tasks[task_index].take_if(|task| task.unfinished_count == 0) {
+            started.uncopied_count -= 1;
+            if let Some(started) = self.started_tasks[task_index].take_if(|task| task.uncopied_count == 0) {
                 self.free_task_indexes.push(task_index);
-                finished_tasks.push(started.task);
+                return Some(started.task);
             }
         }
     }
@@ -163,7 +183,12 @@ impl<T: RingTask> ReadRing<T> {
     /// Returns the start of the oldest unfinished read.
     pub fn find_oldest_start(&self) -> Option<Instant> {
         (self.free_slots.len() < SLOT_COUNT).then_some(())?;
-        self.started_tasks.iter().flatten().map(|started| started.started_at).min()
+        self.started_tasks
+            .iter()
+            .flatten()
+            .filter(|started| started.unfinished_count > 0)
+            .map(|started| started.started_at)
+            .min()
     }
 }
 
@@ -235,7 +260,8 @@ mod tests {
             ring.submit_reads();
             assert!(ring.find_oldest_start().is_some());
             rustix::io::retry_on_intr(|| rustix::io::read(&waker, &mut [0; 8])).unwrap();
-            ring.collect_tasks(&mut finished_tasks);
+            ring.collect_reads();
+            finished_tasks.extend(std::iter::from_fn(|| ring.take_finished_task()));
         }
         assert_eq!(ring.find_oldest_start(), None);
         for TestTask(reads, extents) in finished_tasks {

@@ -44,6 +44,13 @@ const RATIO_UNIT: usize = 1024;
 /// The usual size of an entry's three varints.
 const ENTRY_HEADER_BYTES: usize = 4;
 
+/// A verified block, either packed or plain.
+#[derive(Clone)]
+pub struct OpenBlock {
+    pub bytes: SharedSlice,
+    pub is_packed: bool,
+}
+
 fn create_hasher(table_id: u64, offset: u64) -> crc32fast::Hasher {
     crc32fast::Hasher::new_with_initial((table_id as u32).wrapping_mul(0x9E37_79B1) ^ offset as u32)
 }
@@ -116,7 +123,8 @@ pub fn compute_page_bytes(block_bytes: usize) -> usize {
 pub fn pad_block(output: &mut Vec<u8>, start: usize, padding_bytes: usize) {
     if let Ok((PLAIN_ENCODING | PACKED_ENCODING, body, _)) = split_trailer(&output[start..]) {
         let body_end = start + body.len();
-        output.splice(body_end..body_end, std::iter::repeat_n(0, padding_bytes));
+        output.resize(output.len() + padding_bytes, 0);
+        output[body_end..].rotate_right(padding_bytes);
     }
 }
 
@@ -262,15 +270,31 @@ pub fn search_block(
     stored: &[u8],
     key: &[u8],
 ) -> Result<Option<Option<Bytes>>, MalformedError> {
-    thread_local!(static SUFFIX: RefCell<Vec<u8>> = RefCell::default());
     let (encoding, body, _) = split_trailer(verify_checksum(table_id, offset, stored)?)?;
     if encoding == PACKED_ENCODING {
-        return SUFFIX.with_borrow_mut(|suffix| search_packed_block(body, key, suffix));
+        return search_packed_block(body, key);
     }
     decode_block(encoding, body, |list, values| {
         let result = search_entries(list, key)?;
         let entry = result.entry.filter(|_| result.is_equal);
         entry.map(|entry| Ok(slice_value(values, &entry)?.map(Bytes::copy_from_slice))).transpose()
+    })
+}
+
+/// Verifies a stored block, and returns the form in which a cursor reads it. A compressed block, or one above
+/// `max_packed_bytes`, becomes a plain copy.
+pub fn open_block(
+    table_id: u64,
+    offset: u64,
+    stored: SharedSlice,
+    max_packed_bytes: usize,
+) -> Result<OpenBlock, MalformedError> {
+    let (encoding, body, _) = split_trailer(verify_checksum(table_id, offset, &stored)?)?;
+    let (is_packed, body_length) = (encoding == PACKED_ENCODING, body.len());
+    Ok(if encoding == PLAIN_ENCODING || is_packed && body_length <= max_packed_bytes {
+        OpenBlock { bytes: stored.into_slice(0..body_length), is_packed }
+    } else {
+        OpenBlock { bytes: decode_block(encoding, body, join_block)?, is_packed: false }
     })
 }
 

@@ -5,11 +5,11 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use smallvec::SmallVec;
 use zonemeta_storage::{BlockReads, MAX_EXTENT_BYTES, StorageResult};
 
-use super::block::{join_block, read_block, slice_value, split_block};
+use super::block::{OpenBlock, join_block, open_block, slice_value, split_block};
 use super::entries::{Entry, MalformedError, search_entries};
+use super::packing::PackedRows;
 use super::sequences::decode_sequences;
 use super::{Table, is_damage};
 use crate::CHUNK_BYTES;
@@ -26,8 +26,15 @@ const MAX_SEEK_STEP_COUNT: usize = 6;
 
 /// A waiting cursor keeps a block of up to this size. It reads a larger block a second time.
 const MAX_RETAINED_BLOCK_BYTES: usize = 64 << 10;
+/// A larger packed block is unpacked, so that it can be truncated and its large value is not copied again.
+const MAX_PACKED_BLOCK_BYTES: usize = 16 << 10;
 /// Covers the values of all rows but the last, because a block ends with the row that takes it past its target size.
 const TRUNCATED_VALUE_BYTES: usize = 8 << 10;
+
+/// The buffers of a merge's inputs then fit its thread's cache of the allocator, with their headers and alignment.
+const MAX_READ_AHEAD_BYTES: usize = 148 << 10;
+
+const INITIAL_KEY_BYTES: usize = 96;
 
 #[derive(Clone, Copy)]
 pub enum Access<'a> {
@@ -46,15 +53,18 @@ pub struct TableCursor<'a> {
     block_index: usize,
     /// Computed when the cursor first leaves a block, which most scans never do.
     end_block_index: Option<usize>,
-    /// The plain form of the current block.
-    block: Option<SharedSlice>,
+    block: Option<OpenBlock>,
     /// Whether `block` lacks the end of its values.
     is_truncated: bool,
+    /// The position in a plain block.
     entry: Entry,
+    /// The position in a packed block, and the current value, which that stores in two parts.
+    packed_rows: Option<PackedRows>,
+    value: Vec<u8>,
     /// The rows of the block up to and including the current one.
     row_count: usize,
     sequences: Vec<Option<u64>>,
-    key: SmallVec<[u8; 96]>,
+    key: Vec<u8>,
     /// The file offset and the stored blocks of the last read ahead.
     chunk: Option<(usize, SharedSlice)>,
 }
@@ -71,9 +81,11 @@ impl<'a> TableCursor<'a> {
             block: None,
             is_truncated: false,
             entry: Entry::default(),
+            packed_rows: None,
+            value: Vec::new(),
             row_count: 0,
             sequences: Vec::new(),
-            key: SmallVec::new(),
+            key: Vec::with_capacity(INITIAL_KEY_BYTES),
             chunk: None,
         }
     }
@@ -84,7 +96,7 @@ impl<'a> TableCursor<'a> {
 
     fn load_block(&mut self, block_index: usize) -> StorageResult<()> {
         self.block_index = block_index;
-        (self.entry, self.row_count) = (Entry::default(), 0);
+        (self.entry, self.packed_rows, self.row_count) = (Entry::default(), None, 0);
         self.read_current_block(true)
     }
 
@@ -116,12 +128,12 @@ impl<'a> TableCursor<'a> {
                 })
             };
             let stored = stored.map_err(|error| table.classify_read_error(block_index, error))?;
-            let block = read_block(table.get_id(), extent.start as u64, &stored, join_block)
-                .map_err(|MalformedError| table.record_damage(block_index))?;
             if matches!(self.access, Access::Merge { .. }) && table.descriptor.max_sequence.is_some() {
                 self.sequences =
                     decode_sequences(&stored).map_err(|MalformedError| table.record_damage(block_index))?;
             }
+            let block = open_block(table.get_id(), extent.start as u64, stored, MAX_PACKED_BLOCK_BYTES)
+                .map_err(|MalformedError| table.record_damage(block_index))?;
             if let Some(caches) = caches {
                 // The scans of neighboring ranges need only the keys, which whole blocks would evict from a small cache.
                 match may_truncate.then(|| truncate_block(&block)).flatten() {
@@ -134,7 +146,7 @@ impl<'a> TableCursor<'a> {
         Ok(())
     }
 
-    /// Returns `extent`. Each read is four times the previous one, up to a chunk.
+    /// Returns `extent`. Each read is four times the previous one, up to [`MAX_READ_AHEAD_BYTES`].
     fn read_ahead(&mut self, extent: Range<usize>) -> io::Result<SharedSlice> {
         let (offset, chunk) = match self.chunk.take() {
             Some((offset, chunk)) if offset <= extent.start && extent.end <= offset + chunk.len() => {
@@ -151,7 +163,7 @@ impl<'a> TableCursor<'a> {
                     .index
                     .get_extent(last_block_index)
                     .end
-                    .min(extent.start + size_bytes.min(CHUNK_BYTES));
+                    .min(extent.start + size_bytes.min(MAX_READ_AHEAD_BYTES));
                 (extent.start, self.read_bytes(extent.start..end.max(extent.end))?)
             }
         };
@@ -172,7 +184,10 @@ impl<'a> TableCursor<'a> {
                     return Err(io::ErrorKind::WouldBlock.into());
                 }
                 _ if self.table.reader.try_read_at(extent.start as u64, buffer) => return Ok(()),
-                Access::Merge { missed_bytes } => missed_bytes.set(missed_bytes.get() + buffer.len()),
+                Access::Merge { missed_bytes } => {
+                    missed_bytes.set(missed_bytes.get() + buffer.len());
+                    return self.table.reader.read_once_at(extent.start as u64, buffer);
+                }
             }
             self.table.reader.read_at(extent.start as u64, buffer)
         })
@@ -189,31 +204,65 @@ impl<'a> TableCursor<'a> {
 
     #[inline]
     fn slice_current_value(&self) -> Result<Option<&[u8]>, MalformedError> {
-        slice_value(split_block(self.block.as_deref().unwrap_or_default())?.1, &self.entry)
+        match &self.block {
+            Some(OpenBlock { is_packed: true, .. }) => Ok((!self.entry.is_tombstone).then_some(&self.value)),
+            Some(block) => slice_value(split_block(&block.bytes)?.1, &self.entry),
+            None => Err(MalformedError),
+        }
     }
 
-    /// Moves to the entry that `find_entry` returns from the key list, if any. `key` holds its shared bytes.
+    /// Moves to the block's first row at or after `target`, or without one to the next row. Returns whether there is one.
     #[inline]
-    fn move_in_block(
-        &mut self,
-        find_entry: impl FnOnce(&Entry, &[u8]) -> Result<Option<Entry>, MalformedError>,
-    ) -> StorageResult<bool> {
-        let move_to_entry = || {
-            let (list, values) = split_block(self.block.as_deref().unwrap_or_default())?;
-            let Some(entry) = find_entry(&self.entry, list)? else { return Ok(false) };
-            if !self.is_truncated {
-                slice_value(values, &entry)?;
-            }
-            if entry.shared_length > self.key.len() {
-                return Err(MalformedError);
-            }
-            self.key.truncate(entry.shared_length);
-            self.key.extend_from_slice(&list[entry.suffix.clone()]);
-            self.entry = entry;
-            self.row_count += 1;
-            Ok(true)
+    fn move_in_block(&mut self, target: Option<&[u8]>) -> StorageResult<bool> {
+        target.inspect(|&target| target.clone_into(&mut self.key));
+        let result = match &self.block {
+            Some(OpenBlock { is_packed: true, .. }) => self.move_in_packed_block(target),
+            _ => self.move_in_plain_block(target),
         };
-        move_to_entry().map_err(|MalformedError| self.table.record_damage(self.block_index))
+        result.map_err(|MalformedError| self.table.record_damage(self.block_index))
+    }
+
+    #[inline]
+    fn move_in_plain_block(&mut self, target: Option<&[u8]>) -> Result<bool, MalformedError> {
+        let (list, values) = split_block(&self.block.as_ref().ok_or(MalformedError)?.bytes)?;
+        let (entry, lower_count) = match target {
+            Some(target) => search_entries(list, target).map(|result| (result.entry, result.lower_count))?,
+            None => (self.entry.decode_next(list)?, self.row_count),
+        };
+        let Some(entry) = entry else { return Ok(false) };
+        if !self.is_truncated {
+            slice_value(values, &entry)?;
+        }
+        truncate_key(&mut self.key, entry.shared_length)?;
+        self.key.extend_from_slice(&list[entry.suffix.clone()]);
+        (self.entry, self.row_count) = (entry, lower_count + 1);
+        Ok(true)
+    }
+
+    #[inline]
+    fn move_in_packed_block(&mut self, target: Option<&[u8]>) -> Result<bool, MalformedError> {
+        let packed = &*self.block.as_ref().ok_or(MalformedError)?.bytes;
+        let rows = match &mut self.packed_rows {
+            Some(rows) if target.is_none() => rows,
+            rows => rows.insert(PackedRows::new(packed)?),
+        };
+        let is_on_row = match target {
+            Some(target) => rows.seek(packed, target)?.is_some(),
+            None => rows.advance(packed)?,
+        };
+        if is_on_row {
+            truncate_key(&mut self.key, rows.get_shared_length())?;
+            rows.append_suffix(packed, &mut self.key);
+            let value = rows.slice_value(packed);
+            self.value.clear();
+            if let Some([start, end]) = value {
+                self.value.reserve(start.len() + end.len());
+                self.value.extend_from_slice(start);
+                self.value.extend_from_slice(end);
+            }
+            (self.entry.is_tombstone, self.row_count) = (value.is_none(), rows.row_count);
+        }
+        Ok(is_on_row)
     }
 
     /// Continues in the following blocks unless `is_on_row`. Returns whether the cursor is within its bounds.
@@ -225,27 +274,34 @@ impl<'a> TableCursor<'a> {
             }
             self.sequential_count += 1;
             self.load_block(self.block_index + 1)?;
-            is_on_row = self.move_in_block(Entry::decode_next)?;
+            is_on_row = self.move_in_block(None)?;
         }
         let is_in_inner_block = self.end_block_index.is_some_and(|end| self.block_index + 1 < end);
         Ok(is_in_inner_block || self.end.is_none_or(|end| &self.key[..] < end))
     }
 }
 
-/// Returns a large block without the end of its values.
-fn truncate_block(block: &[u8]) -> Option<SharedSlice> {
-    if block.len() <= MAX_RETAINED_BLOCK_BYTES {
+#[inline]
+fn truncate_key(key: &mut Vec<u8>, shared_length: usize) -> Result<(), MalformedError> {
+    (shared_length <= key.len()).then(|| key.truncate(shared_length)).ok_or(MalformedError)
+}
+
+/// Returns a large block, which is plain, without the end of its values.
+#[inline]
+fn truncate_block(block: &OpenBlock) -> Option<OpenBlock> {
+    if block.bytes.len() <= MAX_RETAINED_BLOCK_BYTES {
         return None;
     }
-    let (list, values) = split_block(block).ok()?;
-    join_block(list, &values[..values.len().min(TRUNCATED_VALUE_BYTES)]).ok()
+    let (list, values) = split_block(&block.bytes).ok()?;
+    let bytes = join_block(list, &values[..values.len().min(TRUNCATED_VALUE_BYTES)]).ok()?;
+    Some(OpenBlock { bytes, is_packed: false })
 }
 
 impl Cursor for TableCursor<'_> {
     fn seek(&mut self, key: &[u8]) -> StorageResult<bool> {
         if self.block.is_some() {
             for _ in 0..MAX_SEEK_STEP_COUNT {
-                if !self.move_in_block(Entry::decode_next)? {
+                if !self.move_in_block(None)? {
                     break;
                 } else if &self.key[..] >= key {
                     return self.finish_move(true);
@@ -261,20 +317,12 @@ impl Cursor for TableCursor<'_> {
                 return if is_outside { Ok(false) } else { Err(error) };
             }
         }
-        self.key.clear();
-        self.key.extend_from_slice(key);
-        let mut lower_count = 0;
-        let is_on_row = self.move_in_block(|_, list| {
-            let result = search_entries(list, key)?;
-            lower_count = result.lower_count;
-            Ok(result.entry)
-        })?;
-        self.row_count = lower_count + 1;
+        let is_on_row = self.move_in_block(Some(key))?;
         self.finish_move(is_on_row)
     }
 
     fn advance(&mut self) -> StorageResult<bool> {
-        let is_on_row = self.move_in_block(Entry::decode_next)?;
+        let is_on_row = self.move_in_block(None)?;
         self.finish_move(is_on_row)
     }
 
@@ -291,7 +339,7 @@ impl Cursor for TableCursor<'_> {
     }
 
     fn release_value(&mut self) {
-        if let Some(truncated) = self.block.as_deref().and_then(truncate_block) {
+        if let Some(truncated) = self.block.as_ref().and_then(truncate_block) {
             (self.block, self.is_truncated) = (Some(truncated), true);
         }
     }

@@ -117,20 +117,24 @@ impl KeySearch<'_> {
         KeySearch { key, matched_length: 0 }
     }
 
-    /// The search ends at the first entry that is not below the key.
+    /// Returns `Equal` if the entry's suffix decides. The search ends at the first entry that is not below the key.
     #[inline(always)]
-    pub fn compare_entry<'a>(
-        &mut self,
-        shared_length: usize,
-        get_suffix: impl FnOnce() -> &'a [u8],
-    ) -> Ordering {
-        if shared_length != self.matched_length {
-            return self.matched_length.cmp(&shared_length);
-        }
-        let (suffix, remainder) = (get_suffix(), &self.key[self.matched_length..]);
-        let common_length = count_common_bytes(suffix, remainder);
+    pub fn compare_shared_length(&self, shared_length: usize) -> Ordering {
+        self.matched_length.cmp(&shared_length)
+    }
+
+    /// Compares the next bytes of the entry's suffix. Returns `Equal` if later ones decide.
+    #[inline(always)]
+    pub fn compare_part(&mut self, part: &[u8]) -> Ordering {
+        let remainder = &self.key[self.matched_length..];
+        let common_length = count_common_bytes(part, remainder);
         self.matched_length += common_length;
-        suffix.get(common_length).cmp(&remainder.get(common_length))
+        part.get(common_length).map_or(Ordering::Equal, |byte| Some(byte).cmp(&remainder.get(common_length)))
+    }
+
+    #[inline(always)]
+    pub fn compare_last_part(&mut self, part: &[u8]) -> Ordering {
+        self.compare_part(part).then(self.matched_length.cmp(&self.key.len()))
     }
 }
 
@@ -138,7 +142,9 @@ impl KeySearch<'_> {
 pub fn search_entries(list: &[u8], key: &[u8]) -> Result<SearchResult, MalformedError> {
     let (mut previous, mut search, mut lower_count) = (Entry::default(), KeySearch::new(key), 0);
     while let Some(entry) = previous.decode_next(list)? {
-        let ordering = search.compare_entry(entry.shared_length, || &list[entry.suffix.clone()]);
+        let ordering = search
+            .compare_shared_length(entry.shared_length)
+            .then_with(|| search.compare_last_part(&list[entry.suffix.clone()]));
         if ordering.is_ge() {
             return Ok(SearchResult { lower_count, entry: Some(entry), is_equal: ordering.is_eq() });
         }

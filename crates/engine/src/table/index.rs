@@ -4,9 +4,10 @@
 use std::ops::Range;
 
 use super::entries::{Entry, MalformedError, encode_entry, search_entries};
-use crate::keys::{find_floor, get_head};
+use crate::keys::{count_heads_up_to, find_floor_below, get_head};
 
 const GROUP_BLOCK_COUNT: usize = 16;
+const SECTION_GROUP_COUNT: usize = 16;
 const VALIDATED: &str = "the index was validated when it was loaded";
 
 #[derive(Default)]
@@ -35,6 +36,8 @@ struct Group {
 pub struct BlockIndex {
     list: Box<[u8]>,
     heads: Vec<u128>,
+    /// The first head of each *section* of groups. These are few enough to stay in the processor's cache.
+    section_heads: Vec<u128>,
     /// Has one more element than `heads`, for the end.
     groups: Vec<Group>,
     block_count: usize,
@@ -57,8 +60,16 @@ impl BlockIndex {
         groups.push(Group { list_offset: list.len(), file_offset: previous.payload.end });
         heads.shrink_to_fit();
         groups.shrink_to_fit();
+        let section_heads = heads.iter().copied().step_by(SECTION_GROUP_COUNT).collect();
         (block_count > 0)
-            .then(|| BlockIndex { list: list.into(), heads, groups, block_count, max_block_bytes })
+            .then(|| BlockIndex {
+                list: list.into(),
+                heads,
+                section_heads,
+                groups,
+                block_count,
+                max_block_bytes,
+            })
             .ok_or(MalformedError)
     }
 
@@ -75,7 +86,10 @@ impl BlockIndex {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.list.len() + size_of_val(&self.heads[..]) + size_of_val(&self.groups[..])
+        self.list.len()
+            + size_of_val(&self.heads[..])
+            + size_of_val(&self.section_heads[..])
+            + size_of_val(&self.groups[..])
     }
 
     #[inline]
@@ -103,8 +117,15 @@ impl BlockIndex {
     /// Returns the number of blocks whose fence is below `key`, and whether the next fence equals `key`.
     #[inline]
     pub fn count_lower_blocks(&self, key: &[u8]) -> (usize, bool) {
-        let group_index =
-            find_floor(&self.heads, key, |index| self.get_group_fence(index * GROUP_BLOCK_COUNT));
+        let head = get_head(key);
+        let start = count_heads_up_to(&self.section_heads, head).saturating_sub(1) * SECTION_GROUP_COUNT;
+        let end = self.heads.len().min(start + SECTION_GROUP_COUNT);
+        crate::prefetch_bytes(&self.heads[start..end]);
+        crate::prefetch_bytes(&self.groups[start..=end]);
+        let head_count = start + count_heads_up_to(&self.heads[start..end], head);
+        let group_index = find_floor_below(&self.heads, head_count, key, |index| {
+            self.get_group_fence(index * GROUP_BLOCK_COUNT)
+        });
         let list = self.get_group_list(group_index);
         crate::prefetch_bytes(list);
         let result = search_entries(list, key).expect(VALIDATED);

@@ -28,6 +28,7 @@ use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
 use zonemeta_storage::{BlockReads, BlockSource, FileReader, FileSystem, StorageResult};
 
+pub use self::block::OpenBlock;
 use self::block::{compute_checksum, search_block};
 pub use self::chunk::ChunkBuilder;
 pub use self::cursor::{Access, TableCursor};
@@ -40,7 +41,7 @@ use crate::cache::Caches;
 use crate::keys::{Bounds, KeyRange};
 
 const FILE_SUFFIX: &str = ".table";
-const FILTER_BUCKET_BYTES: usize = 32;
+pub const FILTER_BUCKET_BYTES: usize = 32;
 const KEY_BOUND_BYTES: usize = 24;
 /// A thread keeps its read buffer up to this size.
 const MAX_RETAINED_BUFFER_BYTES: usize = 64 << 10;
@@ -206,12 +207,15 @@ impl Table {
         Some(KeyRange { start, end })
     }
 
-    /// Starts loading the bucket that [`Table::may_contain`] reads, which Parquet's filter format specifies.
-    #[inline]
-    pub fn prefetch_filter(&self, hash: u64) {
+    /// Returns the addresses of the filter.
+    pub fn locate_filter(&self) -> Range<usize> {
         let bytes = self.filter.as_bytes();
-        let bucket_index = ((hash >> 32) as usize * (bytes.len() / FILTER_BUCKET_BYTES)) >> 32;
-        crate::prefetch_line(bytes.as_ptr().wrapping_add(bucket_index * FILTER_BUCKET_BYTES));
+        bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len()
+    }
+
+    #[inline]
+    pub fn prefetch_filter_header(&self) {
+        crate::prefetch_bytes(&self.filter);
     }
 
     #[inline]
@@ -274,6 +278,15 @@ impl Table {
         caches: &Caches,
         block_reads: Option<&BlockReads>,
     ) -> StorageResult<TableRead> {
+        // A repeated lookup needs no index if the block that it has waited for has the row.
+        let search_row =
+            |offset: usize, stored: &[u8]| search_block(self.get_id(), offset as u64, stored, key);
+        if let Some(Ok(Some(row))) =
+            block_reads.and_then(|reads| reads.visit_latest_read(&**self, search_row))
+        {
+            row.iter().for_each(|value| caches.insert_row(self.get_id(), hash, key, value));
+            return Ok(TableRead::Found(row));
+        }
         if let Some(value) = caches.get_value(self.get_id(), hash, key) {
             return Ok(TableRead::Found(Some(value)));
         }

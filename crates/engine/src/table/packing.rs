@@ -9,6 +9,8 @@
 //! | Fields | Per row, each of [`Fields`] minus its minimum, in the header's number of bits |
 //! | Rows | Per row, the start of its key's suffix, the digit pairs of the remainder, and the end of its value |
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{codec, declare_stored_types};
@@ -69,22 +71,6 @@ impl Header<'_> {
         }
         output.extend_from_slice(&bits.to_le_bytes()[..bit_count.div_ceil(8)]);
     }
-
-    /// `bytes` starts with the fields of all rows.
-    #[inline]
-    fn read_fields(&self, bytes: &[u8], bit_offset: usize) -> [usize; 5] {
-        let bytes = &bytes[bit_offset / 8..];
-        let word = bytes
-            .first_chunk()
-            .copied()
-            .unwrap_or_else(|| std::array::from_fn(|index| *bytes.get(index).unwrap_or(&0)));
-        let mut bits = u64::from_le_bytes(word) >> (bit_offset % 8);
-        std::array::from_fn(|index| {
-            let field = bits & ((1 << self.bit_counts[index]) - 1);
-            bits >>= self.bit_counts[index];
-            self.minimums[index] as usize + field as usize
-        })
-    }
 }
 
 fn find_common_ending<'a>(mut suffixes: impl Iterator<Item = &'a [u8]>) -> &'a [u8] {
@@ -112,14 +98,12 @@ fn select_digits<'a>(stems: impl Iterator<Item = &'a [u8]>) -> ([u8; DIGIT_COUNT
     (digits, values)
 }
 
-/// Appends `stem` with its trailing digits in pairs, and returns the number of pairs.
-fn append_stem(stem: &[u8], digit_values: &[u8; 256], output: &mut Vec<u8>) -> usize {
+/// Appends `stem` with its last `pair_count` pairs of digits in one byte each.
+fn append_stem(stem: &[u8], pair_count: usize, digit_values: &[u8; 256], output: &mut Vec<u8>) {
     let get_value = |byte: u8| digit_values[usize::from(byte)];
-    let pair_count = stem.iter().rev().take_while(|&&byte| get_value(byte) != NOT_A_DIGIT).count() / 2;
     let (literal, digits) = stem.split_at(stem.len() - 2 * pair_count);
     output.extend_from_slice(literal);
     output.extend(digits.as_chunks().0.iter().map(|&[low, high]| get_value(low) | get_value(high) << 4));
-    pair_count
 }
 
 /// Keeps its buffers between blocks.
@@ -127,7 +111,6 @@ fn append_stem(stem: &[u8], digit_values: &[u8; 256], output: &mut Vec<u8>) -> u
 pub struct BlockPacker {
     entries: Vec<Entry>,
     fields: Vec<Fields>,
-    rows: Vec<u8>,
 }
 
 impl BlockPacker {
@@ -140,13 +123,12 @@ impl BlockPacker {
         let get_stem = |entry: &Entry| &list[entry.suffix.start..entry.suffix.end - ending.len()];
         let (digits, digit_values) = select_digits(self.entries.iter().map(get_stem));
         self.fields.clear();
-        self.rows.clear();
         let mut previous_start = &values[..0];
         for entry in &self.entries {
-            let pair_count = append_stem(get_stem(entry), &digit_values, &mut self.rows);
+            let is_digit = |byte: &&u8| digit_values[usize::from(**byte)] != NOT_A_DIGIT;
+            let pair_count = get_stem(entry).iter().rev().take_while(is_digit).count() / 2;
             let value = &values[entry.payload.clone()];
             let repeated_length = count_common_bytes(previous_start, value);
-            self.rows.extend_from_slice(&value[repeated_length..]);
             previous_start = &value[..value.len().min(MAX_REPEATED_BYTES)];
             let (key_length, tag) =
                 (entry.shared_length + entry.suffix.len(), value.len() + usize::from(!entry.is_tombstone));
@@ -163,114 +145,209 @@ impl BlockPacker {
         if header.is_within_limits() {
             codec::encode_stored_into(&header, output);
             header.append_fields(&self.fields, output);
-            output.extend_from_slice(&self.rows);
+            for (entry, &[_, _, pair_count, _, repeated_length]) in self.entries.iter().zip(&self.fields) {
+                append_stem(get_stem(entry), pair_count as usize, &digit_values, output);
+                output.extend_from_slice(&values[entry.payload.clone()][repeated_length as usize..]);
+            }
         }
         header.is_within_limits()
     }
 }
 
-struct PackedRow<'a> {
-    header: &'a Header<'a>,
+/// A position in a packed block, which it decodes one row at a time. Each method must receive the same `packed` bytes.
+pub struct PackedRows {
+    minimums: Fields,
+    bit_counts: [u8; 5],
+    digits: [u8; DIGIT_COUNT],
+    ending: Range<usize>,
+    remaining_count: usize,
+    row_bits: usize,
+    /// The offset of the next row's fields.
+    bit_offset: usize,
+    row: PackedRow,
+    /// Starts with up to [`MAX_REPEATED_BYTES`] of the current value. The rest lets each update copy a fixed size.
+    value_start: [u8; 2 * MAX_REPEATED_BYTES],
+    /// The rows up to and including the current one.
+    pub row_count: usize,
+}
+
+/// The offsets are within the packed block. Each part ends where the next starts.
+#[derive(Default)]
+struct PackedRow {
     shared_length: usize,
-    literal: &'a [u8],
-    digit_pairs: &'a [u8],
-    /// `None` for a tombstone.
-    value_length: Option<usize>,
-    /// The bytes shared with the previous value. The caller verifies that it has so many.
+    literal_offset: usize,
+    pairs_offset: usize,
+    value_end: Range<usize>,
+    /// The bytes shared with the previous value.
     repeated_length: usize,
-    value_end: &'a [u8],
+    is_tombstone: bool,
 }
 
-impl PackedRow<'_> {
-    fn get_suffix_length(&self) -> usize {
-        self.literal.len() + 2 * self.digit_pairs.len() + self.header.ending.len()
+impl PackedRow {
+    fn get_value_length(&self) -> usize {
+        self.repeated_length + self.value_end.len()
     }
+}
 
+impl PackedRows {
+    /// Starts before the first row.
     #[inline]
-    fn append_suffix(&self, output: &mut Vec<u8>) {
-        let digits = &self.header.digits;
-        let decode_pair = |pair: &u8| [digits[usize::from(pair & 15)], digits[usize::from(pair >> 4)]];
-        output.extend_from_slice(self.literal);
-        output.extend(self.digit_pairs.iter().flat_map(decode_pair));
-        output.extend_from_slice(self.header.ending);
-    }
-}
-
-/// Calls `visit` with each row until it returns a result.
-#[inline(always)]
-fn visit_rows<T>(
-    packed: &[u8],
-    mut visit: impl FnMut(PackedRow<'_>) -> Result<Option<T>, MalformedError>,
-) -> Result<Option<T>, MalformedError> {
-    let (header, fields) = codec::decode_prefix::<Header<'_>>(packed).map_err(|_| MalformedError)?;
-    let rows = header.is_within_limits().then(|| fields.get(header.count_field_bytes()..));
-    let mut rows = rows.flatten().ok_or(MalformedError)?;
-    let mut take_bytes =
-        |length: Option<usize>| length.and_then(|length| rows.split_off(..length)).ok_or(MalformedError);
-    let row_bits = header.count_row_bits();
-    for row_index in 0..header.row_count {
-        let [shared_length, key_length, pair_count, tag, repeated_length] =
-            header.read_fields(fields, row_index * row_bits);
-        let row = PackedRow {
-            header: &header,
-            shared_length,
-            literal: take_bytes(
-                key_length.checked_sub(shared_length + 2 * pair_count + header.ending.len()),
-            )?,
-            digit_pairs: take_bytes(Some(pair_count))?,
-            value_length: tag.checked_sub(1),
-            repeated_length,
-            value_end: take_bytes(tag.saturating_sub(1).checked_sub(repeated_length))?,
-        };
-        if let Some(result) = visit(row)? {
-            return Ok(Some(result));
+    pub fn new(packed: &[u8]) -> Result<PackedRows, MalformedError> {
+        let (header, fields) = codec::decode_prefix::<Header<'_>>(packed).map_err(|_| MalformedError)?;
+        if !header.is_within_limits() || header.count_field_bytes() > fields.len() {
+            return Err(MalformedError);
         }
+        let fields_offset = packed.len() - fields.len();
+        let rows_offset = fields_offset + header.count_field_bytes();
+        Ok(PackedRows {
+            minimums: header.minimums,
+            bit_counts: header.bit_counts,
+            digits: header.digits,
+            ending: fields_offset - header.ending.len()..fields_offset,
+            remaining_count: header.row_count,
+            row_bits: header.count_row_bits(),
+            bit_offset: 8 * fields_offset,
+            row: PackedRow { value_end: rows_offset..rows_offset, ..PackedRow::default() },
+            value_start: [0; _],
+            row_count: 0,
+        })
     }
-    Ok(None)
+
+    #[inline(always)]
+    fn read_fields(&mut self, packed: &[u8]) -> [usize; 5] {
+        let bytes = &packed[self.bit_offset / 8..];
+        let word = match bytes.first_chunk() {
+            Some(word) => *word,
+            None => std::array::from_fn(|index| *bytes.get(index).unwrap_or(&0)),
+        };
+        let (mut bits, mut fields) = (u64::from_le_bytes(word) >> (self.bit_offset % 8), [0; 5]);
+        for (index, field) in fields.iter_mut().enumerate() {
+            *field = self.minimums[index] as usize + (bits & ((1 << self.bit_counts[index]) - 1)) as usize;
+            bits >>= self.bit_counts[index];
+        }
+        self.bit_offset += self.row_bits;
+        fields
+    }
+
+    /// Returns false at the end of the block.
+    #[inline(always)]
+    pub fn advance(&mut self, packed: &[u8]) -> Result<bool, MalformedError> {
+        if self.remaining_count == 0 {
+            return Ok(false);
+        }
+        let [shared_length, key_length, pair_count, tag, repeated_length] = self.read_fields(packed);
+        let literal_length = key_length.checked_sub(shared_length + 2 * pair_count + self.ending.len());
+        let literal_offset = self.row.value_end.end;
+        let pairs_offset = literal_offset + literal_length.ok_or(MalformedError)?;
+        let value_offset = pairs_offset + pair_count;
+        let end = value_offset + tag.saturating_sub(1).checked_sub(repeated_length).ok_or(MalformedError)?;
+        if end > packed.len() || repeated_length > MAX_REPEATED_BYTES.min(self.row.get_value_length()) {
+            return Err(MalformedError);
+        }
+        let (source, target) = (&packed[value_offset..], &mut self.value_start[repeated_length..]);
+        match source.first_chunk::<MAX_REPEATED_BYTES>() {
+            Some(bytes) => target[..MAX_REPEATED_BYTES].copy_from_slice(bytes),
+            None => target[..source.len()].copy_from_slice(source),
+        }
+        let (value_end, is_tombstone) = (value_offset..end, tag == 0);
+        self.row = PackedRow {
+            shared_length,
+            literal_offset,
+            pairs_offset,
+            value_end,
+            repeated_length,
+            is_tombstone,
+        };
+        self.remaining_count -= 1;
+        self.row_count += 1;
+        Ok(true)
+    }
+
+    /// Moves from the start of the block to the first row at or after `key`, whose shared bytes are also those of `key`.
+    /// Returns whether that row has `key`, or `None` at the end of the block.
+    #[inline]
+    pub fn seek(&mut self, packed: &[u8], key: &[u8]) -> Result<Option<bool>, MalformedError> {
+        let mut search = KeySearch::new(key);
+        while self.advance(packed)? {
+            let ordering = search.compare_shared_length(self.row.shared_length).then_with(|| {
+                let [literal, digit_pairs, ending] = self.slice_suffix(packed);
+                let mut ordering = search.compare_part(literal);
+                for &pair in digit_pairs {
+                    if ordering.is_ne() {
+                        break;
+                    }
+                    ordering = search.compare_part(&self.decode_pair(pair));
+                }
+                ordering.then_with(|| search.compare_last_part(ending))
+            });
+            if ordering.is_ge() {
+                return Ok(Some(ordering.is_eq()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the literal bytes, the digit pairs and the ending.
+    #[inline(always)]
+    fn slice_suffix<'a>(&self, packed: &'a [u8]) -> [&'a [u8]; 3] {
+        let PackedRow { literal_offset, pairs_offset, ref value_end, .. } = self.row;
+        [
+            &packed[literal_offset..pairs_offset],
+            &packed[pairs_offset..value_end.start],
+            &packed[self.ending.clone()],
+        ]
+    }
+
+    #[inline(always)]
+    fn decode_pair(&self, pair: u8) -> [u8; 2] {
+        [self.digits[usize::from(pair & 15)], self.digits[usize::from(pair >> 4)]]
+    }
+
+    /// Returns the bytes that the key shares with the previous one.
+    pub fn get_shared_length(&self) -> usize {
+        self.row.shared_length
+    }
+
+    /// Appends the rest of the key.
+    #[inline]
+    pub fn append_suffix(&self, packed: &[u8], output: &mut Vec<u8>) {
+        let [literal, digit_pairs, ending] = self.slice_suffix(packed);
+        output.extend_from_slice(literal);
+        let start = output.len();
+        output.resize(start + 2 * digit_pairs.len(), 0);
+        for (digits, &pair) in output[start..].as_chunks_mut().0.iter_mut().zip(digit_pairs) {
+            *digits = self.decode_pair(pair);
+        }
+        output.extend_from_slice(ending);
+    }
+
+    /// Returns the two parts of the value, or `None` for a tombstone.
+    #[inline]
+    pub fn slice_value<'a>(&'a self, packed: &'a [u8]) -> Option<[&'a [u8]; 2]> {
+        let PackedRow { repeated_length, ref value_end, is_tombstone, .. } = self.row;
+        (!is_tombstone).then(|| [&self.value_start[..repeated_length], &packed[value_end.clone()]])
+    }
 }
 
 /// Appends the key list and the values of the plain block to `list` and `values`.
 pub fn unpack_block(packed: &[u8], list: &mut Vec<u8>, values: &mut Vec<u8>) -> Result<(), MalformedError> {
-    let mut previous_start = values.len();
-    visit_rows::<()>(packed, |row| {
-        encode_entry_header(list, row.shared_length, row.get_suffix_length(), row.value_length);
-        row.append_suffix(list);
-        let start = values.len();
-        if row.repeated_length > MAX_REPEATED_BYTES.min(start - previous_start) {
-            return Err(MalformedError);
-        }
-        values.extend_from_within(previous_start..previous_start + row.repeated_length);
-        values.extend_from_slice(row.value_end);
-        previous_start = start;
-        Ok(None)
-    })
-    .map(drop)
+    let mut rows = PackedRows::new(packed)?;
+    while rows.advance(packed)? {
+        let ([literal, digit_pairs, ending], value) = (rows.slice_suffix(packed), rows.slice_value(packed));
+        let suffix_length = literal.len() + 2 * digit_pairs.len() + ending.len();
+        let value_length = value.map(|_| rows.row.get_value_length());
+        encode_entry_header(list, rows.get_shared_length(), suffix_length, value_length);
+        rows.append_suffix(packed, list);
+        value.iter().flatten().for_each(|part| values.extend_from_slice(part));
+    }
+    Ok(())
 }
 
-/// Finds the row of `key`, and decodes only the keys that it must compare. Its value is `None` for a tombstone.
-pub fn search_packed_block(
-    packed: &[u8],
-    key: &[u8],
-    suffix: &mut Vec<u8>,
-) -> Result<Option<Option<Bytes>>, MalformedError> {
-    let (mut search, mut value_start, mut start_length) = (KeySearch::new(key), [0; MAX_REPEATED_BYTES], 0);
-    let result = visit_rows(packed, |row| {
-        let repeated = value_start[..start_length].get(..row.repeated_length).ok_or(MalformedError)?;
-        let ordering = search.compare_entry(row.shared_length, || {
-            suffix.clear();
-            row.append_suffix(suffix);
-            &suffix[..]
-        });
-        if ordering.is_ge() {
-            let build_value = |_| Bytes::from([repeated, row.value_end].concat());
-            return Ok(Some(ordering.is_eq().then(|| row.value_length.map(build_value))));
-        }
-        start_length = MAX_REPEATED_BYTES.min(row.repeated_length + row.value_end.len());
-        value_start[row.repeated_length..start_length]
-            .copy_from_slice(&row.value_end[..start_length - row.repeated_length]);
-        Ok(None)
-    });
-    result.map(Option::flatten)
+/// Finds the row of `key`. Its value is `None` for a tombstone.
+pub fn search_packed_block(packed: &[u8], key: &[u8]) -> Result<Option<Option<Bytes>>, MalformedError> {
+    let mut rows = PackedRows::new(packed)?;
+    let is_found = rows.seek(packed, key)? == Some(true);
+    Ok(is_found.then(|| rows.slice_value(packed).map(|parts| parts.concat().into())))
 }
 
 #[cfg(test)]
@@ -298,7 +375,7 @@ mod tests {
         for key in
             rows.keys().flat_map(|key| [key.clone(), [key, &[0][..]].concat(), key[..key.len() / 2].into()])
         {
-            let value = search_packed_block(&packed, &key, &mut Vec::new()).unwrap();
+            let value = search_packed_block(&packed, &key).unwrap();
             assert_eq!(value.map(|value| value.map(Vec::from)).as_ref(), rows.get(&key));
         }
         packed.len() as f64 / (plain.0.len() + plain.1.len()) as f64

@@ -16,9 +16,8 @@ pub(crate) struct RequestReads {
     engine: Arc<dyn Engine>,
     pool: JobPool,
     ring: Option<ReadRing<Job>>,
-    /// Both are empty between rounds.
+    /// Empty between rounds.
     pool_jobs: Vec<Job>,
-    finished_jobs: Vec<Job>,
 }
 
 impl RequestReads {
@@ -29,15 +28,7 @@ impl RequestReads {
                 |error| tracing::info!(%error, "io_uring is unavailable; uncached reads use threads"),
             )
             .ok();
-        RequestReads {
-            host,
-            worker_index,
-            engine,
-            pool,
-            ring,
-            pool_jobs: Vec::new(),
-            finished_jobs: Vec::new(),
-        }
+        RequestReads { host, worker_index, engine, pool, ring, pool_jobs: Vec::new() }
     }
 
     pub fn queue_job(&mut self, job: Job, is_resumed: bool) {
@@ -56,18 +47,16 @@ impl RequestReads {
     /// Repeats the jobs whose blocks have arrived. Call [`RequestReads::submit_jobs`] afterwards.
     pub fn collect_completions(&mut self, inputs: &mut Vec<Input>) {
         let Some(ring) = &mut self.ring else { return };
-        let mut jobs = std::mem::take(&mut self.finished_jobs);
-        ring.collect_tasks(&mut jobs);
+        ring.collect_reads();
         // The time until a completion is collected would include the worker's round.
         if let Some(started_at) = ring.find_oldest_start() {
             report_unfinished_read(&self.host.process.scheduler, started_at);
         }
-        for job in jobs.drain(..) {
+        while let Some(job) = self.ring.as_mut().and_then(ReadRing::take_finished_task) {
             match job.resume(&*self.engine) {
                 Ok(completion) => inputs.push(Input::Completion(completion)),
                 Err(job) => self.queue_job(job, true),
             }
         }
-        self.finished_jobs = jobs;
     }
 }
