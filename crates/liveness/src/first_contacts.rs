@@ -64,7 +64,7 @@ mod tests {
                 nonce: 1,
             });
             let peers = vec![PeerView { incarnation, ..PeerView::default() }];
-            let view = LivenessView { peers, ..LivenessView::default() };
+            let view = LivenessView { peers: peers.into(), ..LivenessView::default() };
             contacts
                 .confirm_readiness(MonotonicTime(now_ms * 1_000_000), &view, now_ms >= 600, |_| is_connected)
         })

@@ -161,7 +161,7 @@ mod tests {
         let (now, round_trip) = (MonotonicTime::default(), Duration::from_millis(round_trip_ms));
         let peer = PeerView { round_trip, ..PeerView::default() };
         let (mut prober, mut pending, mut late_count) = (Prober::default(), Vec::new(), 0);
-        let view = LivenessView { peers: vec![peer.clone()], ..LivenessView::default() };
+        let view = LivenessView { peers: vec![peer.clone()].into(), ..LivenessView::default() };
         for tick in 1..=100 {
             late_count = prober
                 .handle_tick(now, &view)

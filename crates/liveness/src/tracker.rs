@@ -309,7 +309,7 @@ impl Liveness {
             disk: self.get_disk_condition(),
             processor: self.shedding.condition,
             wall_clock: self.wall_clock,
-            peers: self.peers.values().map(Peer::get_view).collect(),
+            peers: Vec::from_iter(self.peers.values().map(Peer::get_view)).into(),
         }
     }
 

@@ -144,8 +144,7 @@ pub struct LivenessView {
     pub disk: DiskCondition,
     pub processor: ProcessorCondition,
     pub wall_clock: crate::LocalWallClock,
-    /// Sorted by node ID.
-    pub peers: Vec<PeerView>,
+    pub peers: crate::PeerViews,
 }
 
 impl LivenessView {
@@ -186,10 +185,12 @@ impl LivenessView {
         self.find_peer(node_id).map_or(NodeHealth::Unknown, |peer| peer.get_health(now))
     }
 
+    #[inline]
     pub fn find_peer(&self, node_id: NodeId) -> Option<&PeerView> {
-        self.peers.binary_search_by_key(&node_id, |peer| peer.node_id).ok().map(|index| &self.peers[index])
+        self.peers.find_peer(node_id)
     }
 
+    #[inline]
     pub fn find_live_peer(&self, node_id: NodeId) -> Option<&PeerView> {
         self.find_peer(node_id).filter(|peer| peer.is_live)
     }

@@ -41,13 +41,18 @@ pub(crate) struct QuorumRule<'a> {
     absent: Option<ReplicaId>,
 }
 
+#[inline]
+fn find_median<T: Ord + Copy>([first, second, third]: [T; 3]) -> T {
+    third.max(first.min(second)).min(first.max(second))
+}
+
 /// Returns the highest of `values` that a majority reaches.
 #[inline]
 fn find_majority_value<T: Ord + Copy>(iterator: impl Iterator<Item = T>) -> T {
     let mut values = SmallVec::<[T; 3]>::new();
     iterator.for_each(|value| values.push(value));
-    if let [first, second, third] = values[..] {
-        return third.clamp(first.min(second), first.max(second));
+    if let Ok(values) = values[..].try_into() {
+        return find_median(values);
     }
     values.sort_unstable();
     values[(values.len() - 1) / 2]
@@ -133,10 +138,29 @@ impl Membership {
 
     /// Returns the highest value that a quorum reaches.
     pub fn find_quorum_value<T: Ord + Copy>(&self, get_value: impl Fn(&Member) -> T) -> T {
-        if self.standbys.is_empty() {
-            return self.find_voter_majority_value(get_value);
-        }
-        self.iter_quorum_rules().map(|rule| rule.find_value(&get_value)).min().expect("each half has a rule")
+        let (Some(voters), None | Some(StandbyPhase::Voting)) =
+            (self.find_stable_voters(), self.get_standby_phase())
+        else {
+            return self.evaluate_quorum_rules(&get_value);
+        };
+        let absent_id = self.get_shared_vote().map(|vote| vote.absent);
+        find_median(voters.each_ref().map(|voter| match &self.standbys[..] {
+            [first, second] if Some(voter.id) == absent_id => {
+                find_median([voter, first, second].map(&get_value))
+            }
+            _ => get_value(voter),
+        }))
+    }
+
+    /// Returns the members if they are three voters. Every commit and round needs a quorum value, and the general rules take
+    /// several times as long.
+    fn find_stable_voters(&self) -> Option<&[Member; 3]> {
+        self.members.as_array().filter(|members| members.iter().all(|member| member.role == Role::Voter))
+    }
+
+    #[inline(never)]
+    fn evaluate_quorum_rules<T: Ord + Copy>(&self, get_value: &dyn Fn(&Member) -> T) -> T {
+        self.iter_quorum_rules().map(|rule| rule.find_value(get_value)).min().expect("each half has a rule")
     }
 
     /// Returns the highest value that, in each half, a voter with a whole vote reaches. The rollback check of a standby asks
@@ -159,6 +183,9 @@ impl Membership {
 
     /// Returns the highest value that a majority of the voters of each half reaches, whatever the standbys do.
     pub fn find_voter_majority_value<T: Ord + Copy>(&self, get_value: impl Fn(&Member) -> T) -> T {
+        if let Some(voters) = self.find_stable_voters() {
+            return find_median(voters.each_ref().map(get_value));
+        }
         self.iter_voter_rules().map(|rule| rule.find_value(&get_value)).min().expect("there is a half")
     }
 }
@@ -200,6 +227,32 @@ mod tests {
             steps.push(list_quorums(&membership));
         }
         steps
+    }
+
+    #[test]
+    fn match_general_rules_with_three_voters_in_every_standby_phase() {
+        use StandbyPhase::*;
+        for absent_index in 0..3 {
+            let (mut membership, disk_id) = (Membership::default(), DiskId::default());
+            let absent =
+                [0, 1, 2].map(|id| membership.add_member(NodeId(id), disk_id, Role::Voter))[absent_index];
+            let addition =
+                MembershipChange::AddStandbys { absent, nodes: [3, 4].map(|id| (NodeId(id), disk_id)) };
+            let phases = [Joining, Voting, Leaving, Retired].map(MembershipChange::SetStandbyPhase);
+            for change in [addition].into_iter().chain(phases).chain([MembershipChange::RemoveStandbys]) {
+                membership.apply_change(change);
+                // Each node's value is one digit of `values` in base 4.
+                for values in 0..1u32 << 10 {
+                    let get_value = |member: &Member| values >> (2 * member.id.get_node_id().0) & 3;
+                    assert_eq!(
+                        membership.find_quorum_value(get_value),
+                        membership.evaluate_quorum_rules(&get_value)
+                    );
+                    let voter_value = membership.get_voter_rule(Role::Outgoing).find_value(get_value);
+                    assert_eq!(membership.find_voter_majority_value(get_value), voter_value);
+                }
+            }
+        }
     }
 
     #[test]

@@ -532,7 +532,7 @@ mod tests {
         let mut suspensions = Suspensions::new(NodeId(2), 1, 1, StoredSuspensions::default());
         for (time_s, is_unneeded) in [(0, true), (2, true), (3, false)] {
             let peers = vec![PeerView { node_id: NodeId(3), is_unneeded, ..PeerView::default() }];
-            let view = LivenessView { peers, ..LivenessView::default() };
+            let view = LivenessView { peers: peers.into(), ..LivenessView::default() };
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
             suspensions.update_links(now, &view, &ClusterMap::default(), WIRE_VERSION);
             assert_eq!(suspensions.links.is_empty(), is_unneeded, "time_s={time_s}");
@@ -545,7 +545,7 @@ mod tests {
         let mut suspensions = Suspensions::new(NodeId(2), 1, 1, StoredSuspensions::default());
         for (time_s, is_unneeded) in [(0, false), (2, false), (3, true), (8, true)] {
             let peers = vec![PeerView { node_id: NodeId(3), is_unneeded, ..PeerView::default() }];
-            let view = LivenessView { peers, ..LivenessView::default() };
+            let view = LivenessView { peers: peers.into(), ..LivenessView::default() };
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
             suspensions.update_links(now, &view, &ClusterMap::default(), WIRE_VERSION);
         }
@@ -563,7 +563,7 @@ mod tests {
         let build_response = |verdict| ArbitrationMessage { key, nonce: 1, body: Body::Response(verdict) };
         let update_phases = |suspensions: &mut Suspensions, time_s, is_unneeded| -> Vec<Phase> {
             let peers = vec![PeerView { node_id: key.peer_id, is_unneeded, ..PeerView::default() }];
-            let view = LivenessView { peers, ..LivenessView::default() };
+            let view = LivenessView { peers: peers.into(), ..LivenessView::default() };
             suspensions.update_links(get_time(time_s), &view, &ClusterMap::default(), WIRE_VERSION);
             suspensions.links.iter().map(|link| link.phase).collect()
         };
@@ -595,7 +595,7 @@ mod tests {
             if time_s >= 12 {
                 suspensions.record_contact(now, key.peer_id, 1);
             }
-            let view = LivenessView { peers, ..LivenessView::default() };
+            let view = LivenessView { peers: peers.into(), ..LivenessView::default() };
             suspensions.update_links(now, &view, &ClusterMap::default(), WIRE_VERSION);
             for (to, request) in suspensions.take_messages() {
                 if let Body::Request(action) = request.body
@@ -627,7 +627,7 @@ mod tests {
         let stored = StoredSuspensions { local, ..StoredSuspensions::default() };
         let mut suspensions = Suspensions::new(key.node_id, 1, 1, stored);
         let peers = vec![PeerView { node_id: key.peer_id, ..PeerView::default() }];
-        let view = LivenessView { peers, ..LivenessView::default() };
+        let view = LivenessView { peers: peers.into(), ..LivenessView::default() };
         for (time_s, expected) in [(100, Phase::Restored), (102, Phase::Restored), (103, Phase::Revoking)] {
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
             suspensions.update_links(now, &view, &ClusterMap::default(), WIRE_VERSION);
@@ -672,7 +672,7 @@ mod tests {
         let describe_node = |id| NodeInfo { id: NodeId(id), zone: id.to_string(), address: String::new() };
         let map = ClusterMap { nodes: [1, 2, 3].map(describe_node).into(), ..ClusterMap::default() };
         let peers = vec![PeerView { node_id: NodeId(3), ..PeerView::default() }];
-        let view = LivenessView { peers, ..LivenessView::default() };
+        let view = LivenessView { peers: peers.into(), ..LivenessView::default() };
         for is_waived in [false, true] {
             let mut suspensions = Suspensions::new(NodeId(2), 1, 1, StoredSuspensions::default());
             assert!(!is_waived || suspensions.waive_node(MonotonicTime::default(), NodeId(1)));
@@ -694,7 +694,7 @@ mod tests {
         let mut suspensions = Suspensions::new(NodeId(2), 1, 1, StoredSuspensions::default());
         assert!(suspensions.waive_node(now, node_id));
         let peers = vec![PeerView { node_id, ..PeerView::default() }];
-        let view = LivenessView { peers, ..LivenessView::default() };
+        let view = LivenessView { peers: peers.into(), ..LivenessView::default() };
         suspensions.update_links(now, &view, &ClusterMap::default(), WIRE_VERSION);
         assert!(suspensions.waive_node(now, node_id));
         suspensions.record_contact(now, node_id, 1);

@@ -222,7 +222,10 @@ mod tests {
         let incarnation = Some(Incarnation { disk_id: DiskId(1), number: 1, nonce });
         let echoed_time = MonotonicTime(echoed_time);
         let peers = vec![PeerView { node_id: PEER_ID, incarnation, echoed_time, ..PeerView::default() }];
-        observer.record_view(MonotonicTime(now), &LivenessView { peers, ..LivenessView::default() });
+        observer.record_view(
+            MonotonicTime(now),
+            &LivenessView { peers: peers.into(), ..LivenessView::default() },
+        );
     }
 
     fn is_original_vouched_for(observer: &ObservedStarts) -> bool {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use zonemeta_liveness::{DiskCondition, PeerView};
 use zonemeta_protocol::{DiskFullness, NodeId};
+use zonemeta_storage::PACING_PRESSURE;
 
 use super::Replica;
 use crate::ReplicaContext;
@@ -109,10 +110,13 @@ impl Replica {
 
     /// Returns the pressure by which this shard's writes are paced. Two thirds of a node's entries come from other
     /// leaders, so its own admission cannot relieve it. A follower that has fallen behind no longer counts, unless
-    /// it is the only one, and so logs every write before it commits.
+    /// it is the only one, and so logs every write before it commits. Results up to [`PACING_PRESSURE`] are equivalent.
     pub fn compute_write_pressure(&self, context: &ReplicaContext) -> f64 {
         if self.are_standbys_full(context) {
             return MAX_FOLLOWER_WRITE_PRESSURE;
+        }
+        if f64::from(context.view.peers.get_max_write_pressure_percent()) / 100.0 <= PACING_PRESSURE {
+            return context.write_pressure;
         }
         let standbys = self.header.membership.standbys.iter().filter(|_| self.is_using_standbys(context));
         self.iter_live_voters(context)

@@ -1,5 +1,6 @@
 //! The leader's state and its lease.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
@@ -58,6 +59,8 @@ pub(super) struct Leadership {
     pub standby_search: StandbySearch,
     pub rounds: Rounds,
     pub transfer: TransferPhase,
+    /// A generation of the liveness view in which the current membership has a live quorum.
+    pub live_quorum_generation: Cell<Option<u64>>,
 }
 
 impl Leadership {
@@ -156,6 +159,7 @@ impl Replica {
     pub(super) fn update_followers(&mut self, context: &mut ReplicaContext) {
         let Some(leadership) = &mut self.leadership else { return };
         let membership = &self.header.membership;
+        leadership.live_quorum_generation.set(None);
         if leadership.standbys.len() != membership.standbys.len() {
             leadership.standbys = membership.standbys.iter().copied().map(StandbyProgress::new).collect();
         }

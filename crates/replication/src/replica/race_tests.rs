@@ -46,7 +46,7 @@ fn start_voter(node_id: u16, terms: &[u64]) -> (Replica, ReplicaContext) {
 fn mark_first_node_live(context: &mut ReplicaContext) {
     let incarnation = Some(Incarnation { disk_id: DiskId(1), number: 1, nonce: 0 });
     let source = PeerView { node_id: NodeId(1), is_live: true, incarnation, ..PeerView::default() };
-    Arc::make_mut(&mut context.view).peers = vec![source];
+    Arc::make_mut(&mut context.view).peers = vec![source].into();
 }
 
 fn build_entries(terms: &[u64]) -> Vec<StoredEntry> {

@@ -55,7 +55,8 @@ impl Replica {
         };
         // A voter that has restarted is live before its rollback check lets it answer.
         let is_responsive = |voter: &Member| {
-            Self::find_live_member(context, voter).is_some_and(|peer| !peer.is_draining)
+            !voter.id.is_standby()
+                && Self::find_live_member(context, voter).is_some_and(|peer| !peer.is_draining)
                 && leadership
                     .find_follower(voter.id)
                     .is_some_and(|follower| follower.is_bound(context) && !follower.progress.is_stalled())
@@ -123,7 +124,7 @@ impl Replica {
 
     /// Sends the entries that were proposed since the last call, if commits need that.
     pub(super) fn replicate_to_standbys(&mut self, context: &mut ReplicaContext) {
-        if !self.is_using_standbys(context) {
+        if self.raft.get_commit_index() == self.raft.get_last_index() || !self.is_using_standbys(context) {
             return;
         }
         let (commit_index, last_index) =

@@ -101,11 +101,17 @@ impl Replica {
 
     /// Ignores disk IDs: a replica that has not applied a replacement yet learns of it by campaigning.
     pub(super) fn has_live_quorum(&self, context: &ReplicaContext) -> bool {
-        self.header.membership.find_quorum_value(|member| {
+        let cached_generation = self.leadership.as_ref().map(|leadership| &leadership.live_quorum_generation);
+        if cached_generation.is_some_and(|cached| cached.get() == Some(context.view.generation)) {
+            return true;
+        }
+        let is_live = self.header.membership.find_quorum_value(|member| {
             member.id == self.header.replica_id
                 || context.view.find_live_peer(member.id.get_node_id()).is_some()
                 || Self::is_member_reachable(context, member)
-        })
+        });
+        cached_generation.inspect(|cached| cached.set(is_live.then_some(context.view.generation)));
+        is_live
     }
 
     /// Whether this replica votes, and the live members on other nodes that accept writes are no quorum.
@@ -124,6 +130,10 @@ impl Replica {
     /// Returns the term and the index of the last entry.
     pub fn get_last_entry(&self) -> (u64, u64) {
         self.raft.get_log_end()
+    }
+
+    pub fn get_last_index(&self) -> u64 {
+        self.raft.get_last_index()
     }
 
     /// Returns the term and the index of the last committed entry, if this replica leads.
