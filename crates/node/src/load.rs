@@ -49,7 +49,7 @@ impl LoadMeter {
     }
 
     #[inline]
-    pub fn record_request(&mut self, now: MonotonicTime, request: &ShardRequest) {
+    pub fn record_request(&mut self, now: MonotonicTime, request: &ShardRequest, is_mutation: bool) {
         let load = match request {
             // Its position is the start of a range, which no split divides.
             ShardRequest::ReadChangeLog(_) => return,
@@ -58,7 +58,7 @@ impl LoadMeter {
             }
             _ => 1,
         };
-        *if request.is_mutation() { &mut self.write_count } else { &mut self.read_count } += load;
+        *if is_mutation { &mut self.write_count } else { &mut self.read_count } += load;
         self.load_until_sample = self.load_until_sample.saturating_sub(load);
         if self.load_until_sample == 0
             && let Some(position) = request.get_position()
@@ -145,6 +145,7 @@ mod tests {
             meter.record_request(
                 MonotonicTime(index * 100_000),
                 &ShardRequest::Get { position: position.clone() },
+                false,
             );
         }
         (meter, positions)
@@ -172,7 +173,7 @@ mod tests {
     fn truncate_the_sample_of_an_oversized_position() {
         let mut meter = LoadMeter::new(MonotonicTime(0));
         let position = Position::new(0, BucketId(1), &vec![b'k'; 1 << 20]);
-        meter.record_request(MonotonicTime(0), &ShardRequest::Get { position });
+        meter.record_request(MonotonicTime(0), &ShardRequest::Get { position }, false);
         assert_eq!(meter.samples[0].0.len(), Position::MAX_BOUNDARY_BYTES);
     }
 

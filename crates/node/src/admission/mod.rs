@@ -17,7 +17,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
-use zonemeta_memory::{ChunkedReservation, MemoryClass, MemoryPool};
+use zonemeta_memory::{ChunkedReservation, MemoryClass, MemoryPool, prefetch_range};
 use zonemeta_protocol::{
     BucketId, ControlRequest, Flow, MonotonicTime, Rejection, Reply, Response, ShardRequest, Traffic,
 };
@@ -47,11 +47,12 @@ const TARGET_READ_DELAY: Duration = Duration::from_millis(50);
 const MAX_READ_BYTES: usize = 16 << 20;
 /// Copies of the map, the catalog and replica statuses per round. It also bounds the time spent on them.
 const MAX_WORKER_REPLY_BYTES: usize = 2 << 20;
-/// About 2,500 typical answers. Only the reads in progress can exceed it.
+/// About 2,000 typical answers. Only the reads in progress can exceed it.
 const MAX_HELD_ANSWER_BYTES: usize = 1 << 20;
 const MAX_ORDINARY_REPLY_BYTES: usize = 4 << 10;
 /// The memory of a request in progress beyond its encoded size.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
+const MAX_PREFETCHED_BYTES: usize = 256;
 const SCAN_ENTRY_BYTES: usize = 256;
 /// How often the mutation budget halves between [`PACING_PRESSURE`] and 1.
 const PACING_HALVING_COUNT: f64 = 9.0;
@@ -313,6 +314,8 @@ impl EffectBuffer {
             self.write_hashes.remove(&hash);
         }
         if let Ok(Reply::Record(Some(record))) = &result {
+            // The host encodes the response at the end of this round, and the record was read a round trip ago.
+            prefetch_range(record.as_ptr().addr(), record.len().min(MAX_PREFETCHED_BYTES));
             self.record_bytes = record.len().max(self.record_bytes / 2);
         }
         let charge =
@@ -338,7 +341,10 @@ impl EffectBuffer {
     }
 
     pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
-        effects.append(&mut self.effects);
+        match effects.is_empty() {
+            true => std::mem::swap(effects, &mut self.effects),
+            false => effects.append(&mut self.effects),
+        }
         effects.extend(std::iter::from_fn(|| self.bulk_reads.take_next_job(self.now)).map(Effect::Run));
         self.read_batch.take_due_jobs(self.now, self.request_interval_ms, effects);
         self.response_bytes = 0;

@@ -1,5 +1,6 @@
 //! A leader's state machine for one term and one range, with the requests that it has not answered yet.
 
+mod pending;
 mod reads;
 mod split;
 mod unconfirmed;
@@ -8,7 +9,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use zonemeta_controller::ControlMachine;
 use zonemeta_objects::{ObjectMachine, ObjectSettings};
 use zonemeta_protocol::{
@@ -21,9 +21,10 @@ use zonemeta_replication::{
 };
 use zonemeta_storage::{StorageError, StorageResult};
 
+use self::pending::{PendingRequest, PendingRequests};
 use self::split::{ProposedSplit, SplitRequest};
 pub(crate) use self::unconfirmed::Confirmation;
-use self::unconfirmed::{PendingRequest, UnconfirmedAnswer, build_unconfirmed_rejection};
+use self::unconfirmed::{UnconfirmedAnswer, build_unconfirmed_rejection};
 use crate::Effect;
 use crate::admission::{EffectBuffer, Sample};
 use crate::load::LoadMeter;
@@ -47,10 +48,10 @@ pub(crate) struct Service {
     shared_map: Arc<SharedMap>,
     machine: Box<dyn StateMachine>,
     machine_effects: MachineEffects,
-    callers: FxHashMap<ReplyId, PendingRequest>,
-    /// In the order of their rounds.
-    unconfirmed_answers: VecDeque<UnconfirmedAnswer>,
-    next_reply_id: u64,
+    /// The requests that have no answer yet.
+    callers: PendingRequests,
+    /// In the order of their rounds. A ring would cycle through all the memory that a burst has left it.
+    unconfirmed_answers: Vec<UnconfirmedAnswer>,
     /// One for each proposal that is not applied yet, in order.
     pub proposal_samples: VecDeque<Sample>,
     /// The flow of the request that the machine is evaluating, which pays for the reads that it starts.
@@ -114,9 +115,8 @@ impl Service {
             shared_map: Arc::clone(&node.map),
             machine,
             machine_effects: MachineEffects::default(),
-            callers: FxHashMap::default(),
-            unconfirmed_answers: VecDeque::new(),
-            next_reply_id: 0,
+            callers: PendingRequests::default(),
+            unconfirmed_answers: Vec::new(),
             proposal_samples: VecDeque::new(),
             current_flow: None,
             long_read_tokens: Arc::default(),
@@ -142,11 +142,12 @@ impl Service {
     }
 
     pub fn has_callers(&self) -> bool {
-        !self.callers.is_empty()
+        !self.callers.is_empty() || !self.unconfirmed_answers.is_empty()
     }
 
     pub fn has_mutation_callers(&self) -> bool {
-        self.callers.values().any(|pending| pending.caller.is_mutation)
+        let answered_callers = self.unconfirmed_answers.iter().map(|answer| &answer.caller);
+        self.callers.iter_callers().chain(answered_callers).any(|caller| caller.is_mutation)
     }
 
     /// Unless `confirmation` is complete, the answer waits for a commit or a round.
@@ -158,14 +159,16 @@ impl Service {
         AdmittedRequest { mut caller, request, queue_deadline, .. }: AdmittedRequest,
         confirmation: Confirmation,
     ) -> StorageResult<()> {
-        let reply_id = ReplyId(self.next_reply_id);
-        self.next_reply_id += 1;
-        let flow = caller.charge.flow;
+        let (flow, is_mutation) = (caller.charge.flow, caller.is_mutation);
         caller.times.record_evaluation(context.now.monotonic);
-        let (_, last_index) = replica.get_last_entry();
-        let confirming_index = if confirmation == Confirmation::Complete { 0 } else { last_index + 1 };
-        self.callers
-            .insert(reply_id, PendingRequest { caller, queue_deadline, confirming_index, confirmation });
+        let confirming_index =
+            if confirmation == Confirmation::Complete { 0 } else { replica.get_last_index() + 1 };
+        let reply_id = self.callers.insert_request(PendingRequest {
+            caller,
+            queue_deadline,
+            confirming_index,
+            confirmation,
+        });
         let (log_index, build_reply): (_, BuildReply) = match request {
             ShardRequest::StartVerification => (Ok(replica.propose_verification()), |replica, log_index| {
                 // A recovery can start from the extra copy.
@@ -186,7 +189,7 @@ impl Service {
                 (replica.propose_reconfiguration(context, reconfiguration), build_descriptor_reply)
             }
             request => {
-                self.load.record_request(context.now.monotonic, &request);
+                self.load.record_request(context.now.monotonic, &request, is_mutation);
                 effect_buffer.sampler.record_request(context.now.monotonic, flow, &request);
                 self.current_flow = Some(flow);
                 return self.try_call_machine(context, replica, effect_buffer, |machine, machine_context| {
@@ -216,7 +219,7 @@ impl Service {
         reply_id: Option<ReplyId>,
         output: ReadOutput,
     ) -> StorageResult<()> {
-        if let Some(pending) = reply_id.and_then(|reply_id| self.callers.get_mut(&reply_id)) {
+        if let Some(pending) = reply_id.and_then(|reply_id| self.callers.find_request_mut(reply_id)) {
             pending.caller.times.record_read(context.now.monotonic);
         }
         match output.downcast() {
@@ -242,7 +245,9 @@ impl Service {
         effect_buffer: &mut EffectBuffer,
     ) {
         let is_expired = |reply_id| {
-            self.callers.get(&reply_id).is_none_or(|pending| pending.queue_deadline <= context.now.monotonic)
+            self.callers
+                .find_request(reply_id)
+                .is_none_or(|pending| pending.queue_deadline <= context.now.monotonic)
         };
         self.machine.reject_expired_requests(&mut self.machine_effects, &is_expired);
         if !self.machine_effects.responses.is_empty() {
@@ -354,6 +359,11 @@ impl Service {
         if machine_context.written_bytes > 0 {
             replica.charge_space_grants(context, machine_context.written_bytes);
         }
+        self.pass_on_effects(now.monotonic, replica, effect_buffer);
+        result
+    }
+
+    fn pass_on_effects(&mut self, now: MonotonicTime, replica: &Replica, effect_buffer: &mut EffectBuffer) {
         let mut responses = std::mem::take(&mut self.machine_effects.responses);
         for (log_index, reply_id, build_reply) in
             self.replica_requests.extract_if(.., |(index, ..)| *index <= replica.get_applied_index())
@@ -364,16 +374,22 @@ impl Service {
             self.answer_request(replica, effect_buffer, reply_id, response);
         }
         self.machine_effects.responses = responses;
-        self.start_reads(context.now.monotonic, replica.get_descriptor().id, effect_buffer);
-        effect_buffer.effects.extend(self.machine_effects.operations.drain(..).map(Effect::RunOperation));
-        result
+        let (MachineEffects { reads, request_reads, bulk_reads, .. }, flow) =
+            (&self.machine_effects, self.current_flow.take());
+        if !(reads.is_empty() && request_reads.is_empty() && bulk_reads.is_empty()) {
+            self.start_reads(now, replica.get_descriptor().id, flow, effect_buffer);
+        }
+        if !self.machine_effects.operations.is_empty() {
+            effect_buffer.effects.extend(self.machine_effects.operations.drain(..).map(Effect::RunOperation));
+        }
     }
 
     /// Rejects every unanswered request. A mutation may have been proposed, so its outcome is unknown.
     pub fn reject_callers(&mut self, effect_buffer: &mut EffectBuffer) {
         effect_buffer.held_answer_bytes -=
-            self.unconfirmed_answers.drain(..).map(|answer| answer.size_bytes).sum::<usize>();
-        for (_, PendingRequest { caller, .. }) in self.callers.drain() {
+            self.unconfirmed_answers.iter().map(|answer| answer.size_bytes).sum::<usize>();
+        let answered_callers = self.unconfirmed_answers.drain(..).map(|answer| answer.caller);
+        for caller in answered_callers.chain(self.callers.drain_callers()) {
             let rejection = build_unconfirmed_rejection(&caller);
             effect_buffer.answer_caller(caller, Err(rejection));
         }

@@ -15,9 +15,10 @@ impl Service {
         &mut self,
         now: MonotonicTime,
         shard_id: ShardId,
+        current_flow: Option<Flow>,
         effect_buffer: &mut EffectBuffer,
     ) {
-        let (service_id, current_flow) = (self.id, self.current_flow.take());
+        let service_id = self.id;
         let shard_flow = Flow { shard_id, bucket_id: BucketId(0) };
         for read in self.machine_effects.reads.drain(..) {
             let permit = Some(effect_buffer.start_read_job(now, current_flow.unwrap_or(shard_flow)));
@@ -44,7 +45,8 @@ impl Service {
         }
         for read in self.machine_effects.request_reads.drain(..) {
             // The caller is gone if it was rejected while no quorum answered.
-            let (flow, queue_deadline) = match self.callers.get(&read.reply_id) {
+            let pending = self.callers.find_request(read.reply_id);
+            let (flow, queue_deadline) = match pending {
                 Some(pending) => (pending.caller.charge.flow, pending.queue_deadline),
                 None => (shard_flow, now),
             };
@@ -57,7 +59,7 @@ impl Service {
                 long_read_tokens,
                 long_read_token: None,
             };
-            if self.callers.get(&job.read.reply_id).is_some_and(|pending| pending.caller.is_bulk_scan) {
+            if pending.is_some_and(|pending| pending.caller.is_bulk_scan) {
                 effect_buffer.bulk_reads.queue_job(job);
                 continue;
             }

@@ -94,7 +94,7 @@ impl Service {
                     }
                     if let Some(reason) = self.proposal_error.clone() {
                         replica.resume_standbys();
-                        if let Some(pending) = self.callers.remove(&reply_id) {
+                        if let Some(pending) = self.callers.remove_request(reply_id) {
                             effect_buffer
                                 .answer_caller(pending.caller, Err(Rejection::InvalidArgument(reason)));
                         }

@@ -6,9 +6,7 @@
 //! A get is evaluated during its round. The round shows that no later leader had committed anything when the get arrived,
 //! so any applied state since then is a linearizable answer. The processor and the disk thus never wait for a peer.
 
-use std::collections::hash_map::Entry;
-
-use zonemeta_protocol::{MonotonicTime, Rejection, Reply};
+use zonemeta_protocol::{Rejection, Reply};
 use zonemeta_replication::{ConfirmationRound, Replica, ReplicaContext, ReplyId, RoundStatus};
 
 use super::Service;
@@ -22,19 +20,10 @@ pub(crate) enum Confirmation {
     Complete,
 }
 
-pub(super) struct PendingRequest {
-    pub caller: Caller,
-    pub queue_deadline: MonotonicTime,
-    /// Once this index is applied, a quorum was in the leader's term after the request arrived. Zero if a round has
-    /// shown that.
-    pub confirming_index: u64,
-    pub confirmation: Confirmation,
-}
-
 pub(super) struct UnconfirmedAnswer {
     /// `None` until it is requested.
     round: Option<ConfirmationRound>,
-    reply_id: ReplyId,
+    pub caller: Caller,
     response: Result<Reply, Rejection>,
     /// Its part of [`EffectBuffer::held_answer_bytes`].
     pub size_bytes: usize,
@@ -54,17 +43,17 @@ impl Service {
         response: Result<Reply, Rejection>,
     ) {
         // The caller is gone if it was rejected while no quorum answered.
-        let Entry::Occupied(entry) = self.callers.entry(reply_id) else { return };
-        let round = match entry.get().confirmation {
+        let Some(pending) = self.callers.remove_request(reply_id) else { return };
+        let round = match pending.confirmation {
             Confirmation::Requested(round) => Some(round),
             Confirmation::Unrequested | Confirmation::Complete => None,
         };
         // `Overloaded` says nothing about the shard's state.
-        if entry.get().confirming_index <= replica.get_applied_index()
+        if pending.confirming_index <= replica.get_applied_index()
             || matches!(response, Err(Rejection::Overloaded { .. }))
             || round.is_some_and(|round| replica.is_round_confirmed(round))
         {
-            return effect_buffer.answer_caller(entry.remove().caller, response);
+            return effect_buffer.answer_caller(pending.caller, response);
         }
         let size_bytes =
             size_of::<UnconfirmedAnswer>() + response.as_ref().map_or(0, Reply::estimate_read_bytes);
@@ -72,7 +61,8 @@ impl Service {
         let precedes =
             |other: &UnconfirmedAnswer| round.is_none() || other.round.is_some() && other.round <= round;
         let index = self.unconfirmed_answers.iter().rposition(precedes).map_or(0, |index| index + 1);
-        self.unconfirmed_answers.insert(index, UnconfirmedAnswer { round, reply_id, response, size_bytes });
+        self.unconfirmed_answers
+            .insert(index, UnconfirmedAnswer { round, caller: pending.caller, response, size_bytes });
     }
 
     /// Requests a round for the answers that have none.
@@ -88,17 +78,20 @@ impl Service {
         replica: &Replica,
         effect_buffer: &mut EffectBuffer,
     ) {
-        while let Some(round) = self.unconfirmed_answers.front().and_then(|answer| answer.round)
+        while let Some(round) = self.unconfirmed_answers.first().and_then(|answer| answer.round)
             && let status = replica.get_round_status(context, round)
-            && let Some(answer) = self.unconfirmed_answers.pop_front_if(|_| status != RoundStatus::Pending)
+            && status != RoundStatus::Pending
         {
-            let pending = self.callers.remove(&answer.reply_id).expect("an unconfirmed answer has a caller");
-            let response = match status {
-                RoundStatus::Confirmed => answer.response,
-                _ => Err(build_unconfirmed_rejection(&pending.caller)),
-            };
-            effect_buffer.held_answer_bytes -= answer.size_bytes;
-            effect_buffer.answer_caller(pending.caller, response);
+            let answer_count =
+                self.unconfirmed_answers.iter().take_while(|answer| answer.round == Some(round)).count();
+            for answer in self.unconfirmed_answers.drain(..answer_count) {
+                let response = match status {
+                    RoundStatus::Confirmed => answer.response,
+                    _ => Err(build_unconfirmed_rejection(&answer.caller)),
+                };
+                effect_buffer.held_answer_bytes -= answer.size_bytes;
+                effect_buffer.answer_caller(answer.caller, response);
+            }
         }
     }
 }
