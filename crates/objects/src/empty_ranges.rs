@@ -5,6 +5,8 @@
 
 use zonemeta_protocol::{Position, PositionRange, ScanResponse};
 
+use crate::usage::StripeId;
+
 /// Each put is compared with every range.
 const MAX_RANGE_COUNT: usize = 8;
 
@@ -13,6 +15,8 @@ pub(crate) struct WatchId(u64);
 
 struct Watch {
     id: WatchId,
+    /// That of all its positions. A put in another stripe needs no comparison with them.
+    stripe_id: StripeId,
     /// Holds no record, applied or not.
     empty: PositionRange,
     /// From `empty.end` to here, no write was unapplied when the watch started, and no put came later.
@@ -50,7 +54,7 @@ impl EmptyRanges {
         }
     }
 
-    /// Call before a scan from `start` runs, with the positions of the unapplied writes.
+    /// Call before a scan from `start` runs, with the positions of the unapplied writes. `end` is in the stripe of `start`.
     pub fn start_watch<'a>(
         &mut self,
         start: &Position,
@@ -65,7 +69,12 @@ impl EmptyRanges {
             self.watches.remove(0);
         }
         self.last_id.0 += 1;
-        self.watches.push(Watch { id: self.last_id, empty, unwritten_end });
+        self.watches.push(Watch {
+            id: self.last_id,
+            stripe_id: StripeId::from_position(&start.0),
+            empty,
+            unwritten_end,
+        });
         self.last_id
     }
 
@@ -77,8 +86,11 @@ impl EmptyRanges {
     }
 
     pub fn record_put(&mut self, position: &Position) {
-        for Watch { empty, unwritten_end, .. } in
-            self.watches.iter_mut().filter(|watch| watch.empty.start <= *position)
+        let stripe_id = StripeId::from_position(&position.0);
+        for Watch { empty, unwritten_end, .. } in self
+            .watches
+            .iter_mut()
+            .filter(|watch| watch.stripe_id == stripe_id && watch.empty.start <= *position)
         {
             for end in [&mut empty.end, unwritten_end].into_iter().filter(|end| position < end) {
                 end.clone_from(position);

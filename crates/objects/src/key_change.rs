@@ -212,7 +212,8 @@ impl ObjectMachine {
             self.empty_ranges.record_put(position);
         }
         self.directories.record_write(position, value.is_some());
-        self.in_flight_records.insert_row(position.clone(), value, sequence);
+        // A clone would allocate a reference count too, and release it after it has left the cache.
+        self.in_flight_records.insert_row(Position(Bytes::copy_from_slice(&position.0)), value, sequence);
     }
 
     fn write_history_row(&mut self, position: &Position, version: u64, value: Option<&[u8]>) {

@@ -14,6 +14,9 @@ use crate::shard_time::ShardTime;
 /// A proposal is sealed once it reaches this size. One request's changes are never divided.
 const MAX_PROPOSAL_BYTES: usize = 512 << 10;
 
+/// Holds about four ordinary writes.
+const INITIAL_BATCH_BYTES: usize = 1 << 10;
+
 /// Numbers a machine's proposals from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Sequence(u64);
@@ -107,7 +110,11 @@ impl Pipeline {
         if self.open_batch.is_none() {
             self.unapplied.push_back(Unapplied::default());
         }
-        (self.get_last_sequence(), self.open_batch.get_or_insert_default())
+        let sequence = self.get_last_sequence();
+        (
+            sequence,
+            self.open_batch.get_or_insert_with(|| WriteBatchBuilder::with_capacity(INITIAL_BATCH_BYTES)),
+        )
     }
 
     /// Call before the shard time advances from `now_ms`. Returns the time of the oldest unapplied change.

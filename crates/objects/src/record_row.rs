@@ -72,7 +72,8 @@ fn finish_row(mut value: Vec<u8>, trailer: &Trailer) -> Bytes {
     let body_length = value.len();
     codec::encode_stored_into(trailer, &mut value);
     value[body_length..].reverse();
-    value.into()
+    // With spare capacity, `Bytes` would allocate a reference count, and release it after it has left the cache.
+    Bytes::copy_from_slice(&value)
 }
 
 /// A delete marker has no `content`.

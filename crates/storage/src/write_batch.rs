@@ -50,6 +50,10 @@ impl WriteBatch {
 pub struct WriteBatchBuilder(Vec<u8>);
 
 impl WriteBatchBuilder {
+    pub fn with_capacity(size_bytes: usize) -> WriteBatchBuilder {
+        WriteBatchBuilder(Vec::with_capacity(size_bytes))
+    }
+
     pub fn put_row(&mut self, key: &[u8], value: &[u8]) {
         codec::encode_stored_into(&RowChange::Put { key, value }, &mut self.0);
     }
