@@ -662,3 +662,17 @@ fn ask_standbys_for_confirmation_only_if_the_other_voter_does_not_answer() {
         assert_eq!(cluster.list_packets(start, is_standby_round).len(), 2 * usize::from(is_follower_silent));
     }
 }
+
+#[test]
+fn ask_no_standby_for_confirmation_while_rounds_are_as_slow_as_before() {
+    let Outage { mut cluster, leader, follower, .. } = start_with_standbys(|_| ());
+    cluster.put_value(SHARD, "key", 2);
+    let start = cluster.time;
+    for delay_ms in [60, 120, 200, 200] {
+        cluster.network.frame_delays.insert((follower, leader), delay_ms * MILLISECOND);
+        assert_eq!(cluster.get_value(SHARD, "key"), Some(2));
+    }
+    let is_standby_round =
+        |header: &Header| header.is_message(SHARD, Kind::ConfirmLeader) && header.is_to_standby;
+    assert_eq!(cluster.list_packets(start, is_standby_round).len(), 0);
+}

@@ -18,6 +18,9 @@ use crate::message::{Body, Kind, RaftMessage};
 use crate::retry::{MAX_RETRY_INTERVAL, RetryTimer};
 use crate::{ReplicaContext, ReplicaId};
 
+/// Leaves the standbys time to confirm a lookup within the default timeout, however slow the voters have been.
+const MAX_STANDBY_ROUND_DELAY: Duration = Duration::from_millis(250);
+
 /// A round that had not started when it was requested.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ConfirmationRound {
@@ -46,6 +49,8 @@ pub(super) struct Rounds {
     confirmed_start_time: Option<MonotonicTime>,
     /// How much longer than the round trip of heartbeats that round took, up to [`MAX_RETRY_INTERVAL`].
     frame_delay: Duration,
+    /// The `frame_delay` of the latest round that a voter's answer has confirmed.
+    voter_frame_delay: Duration,
 }
 
 impl Rounds {
@@ -192,12 +197,19 @@ impl Replica {
         self.leadership.iter_mut().for_each(|leadership| leadership.rounds.retry_timer.reset_backoff());
     }
 
+    /// A delay that earlier rounds have had too is usually load, which frames to the standbys would increase.
+    fn is_round_overdue(&self, context: &ReplicaContext) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| {
+            let expected_delay = (2 * leadership.rounds.voter_frame_delay).min(MAX_STANDBY_ROUND_DELAY);
+            self.measure_round_age(context) >= self.compute_retransmission_timeout(context) + expected_delay
+        })
+    }
+
     /// Standbys are asked only if the voters may not suffice. They get no other frequent message, so each round would cost
     /// two frames per node with a standby.
     fn send_latest_round(&mut self, context: &mut ReplicaContext) {
         let needs_standbys = self.header.membership.are_standbys_voting()
-            && (self.is_using_standbys(context)
-                || self.measure_round_age(context) >= self.compute_retransmission_timeout(context));
+            && (self.is_using_standbys(context) || self.is_round_overdue(context));
         let Some(leadership) = &mut self.leadership else { return };
         leadership.rounds.retry_timer.record_attempt(context.now.monotonic);
         let (term, round_number) = (self.raft.get_term(), leadership.rounds.get_started_number());
@@ -255,6 +267,11 @@ impl Replica {
                 leadership.find_standby(member.id).map_or(0, |standby| standby.confirmed_round);
             leadership.find_follower(member.id).map_or(standby_round, |follower| follower.confirmed_round)
         });
-        leadership.rounds.confirm_rounds(context.now.monotonic, round_trip, confirmed_number);
+        let rounds = &mut leadership.rounds;
+        let is_confirmed_by_voter = confirmed_number > rounds.confirmed_number && !from.is_standby();
+        rounds.confirm_rounds(context.now.monotonic, round_trip, confirmed_number);
+        if is_confirmed_by_voter {
+            rounds.voter_frame_delay = rounds.frame_delay;
+        }
     }
 }
