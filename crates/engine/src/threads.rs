@@ -168,7 +168,12 @@ impl BackgroundThread {
         let is_behind = self.store.options.rotates_cores && self.store.compute_write_pressure() > 0.0;
         if self.class != WriteClass::Flush && !is_behind {
             let backlog = match self.class {
-                WriteClass::Compaction => compute_merge_backlog(&self.store.get_layout()),
+                WriteClass::Compaction => {
+                    let backlog = compute_merge_backlog(&self.store.get_layout());
+                    self.scheduler
+                        .update_scheduler(|scheduler, _| scheduler.record_merge_backlog(backlog > 0.0));
+                    backlog
+                }
                 _ => 0.0,
             };
             finish_slice(WorkClass::Merge, backlog);

@@ -125,6 +125,8 @@ pub struct ReplicaContext {
     pub(crate) congested_until: MonotonicTime,
     /// Each snapshot being sent holds a clone, so the reference count limits their number.
     pub(crate) snapshot_permit: Arc<()>,
+    /// Until then, a snapshot that a leader's transfer needs is waiting for a permit.
+    pub(crate) snapshot_permit_reserved_until: MonotonicTime,
     /// The start time of each job that reads a snapshot, oldest first. The job holds a clone until it has run.
     pub(crate) snapshot_read_times: Vec<Arc<MonotonicTime>>,
     shard_finder: ShardFinder,
@@ -177,6 +179,7 @@ impl ReplicaContext {
             transfer_pacer: Pacer::default(),
             congested_until: MonotonicTime::default(),
             snapshot_permit: Arc::new(()),
+            snapshot_permit_reserved_until: MonotonicTime::default(),
             snapshot_read_times: Vec::new(),
             shard_finder: ShardFinder::default(),
         }

@@ -20,6 +20,10 @@ const MAX_WRITE_PRESSURE: f64 = 0.3;
 const MIN_RECEIVE_SHARE: f64 = 1.0 / 8.0;
 /// Covers the gaps in a repair, such as the flush between two rounds of snapshots.
 const RECEIVE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A receiver is saturated if its own rate has delayed the repair for this fraction of a [`SATURATION_WINDOW`]. A budget
+/// without a known limit grows to twice its use.
+const MIN_SATURATED_FRACTION: f64 = 0.7;
+const SATURATION_WINDOW: Duration = Duration::from_millis(500);
 /// The estimate of the remaining time follows the rate of about this period.
 const RATE_WINDOW: Duration = Duration::from_secs(5);
 
@@ -37,6 +41,8 @@ pub(crate) struct RepairQueue {
     deficit_bytes: f64,
     updated_at: MonotonicTime,
     release_at: Option<MonotonicTime>,
+    /// The time with a positive `deficit_bytes`, in which no message could be released.
+    blocked_time_s: f64,
 }
 
 impl RepairQueue {
@@ -55,8 +61,11 @@ impl RepairQueue {
         bytes_per_second: f64,
         send_message: &mut impl FnMut(ShardMessage),
     ) -> u64 {
-        let refill_bytes =
-            bytes_per_second * (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
+        let elapsed_s = (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
+        let refill_bytes = bytes_per_second * elapsed_s;
+        if self.deficit_bytes > 0.0 {
+            self.blocked_time_s += elapsed_s.min(self.deficit_bytes / bytes_per_second);
+        }
         self.deficit_bytes =
             (self.deficit_bytes - refill_bytes).max(-bytes_per_second * MAX_CREDIT.as_secs_f64());
         let mut released_bytes = 0;
@@ -79,6 +88,8 @@ pub struct RepairPacer {
     pub max_bytes_per_second: u64,
     /// Present until the end of the repair is logged.
     receiving_until: Option<MonotonicTime>,
+    saturated_until: MonotonicTime,
+    saturation_measured_at: MonotonicTime,
     /// This worker's share of the I/O scheduler's budgets.
     pub disk_share: RepairShare,
     /// For the I/O scheduler.
@@ -102,6 +113,8 @@ impl RepairPacer {
             acknowledgements: RepairQueue::default(),
             max_bytes_per_second,
             receiving_until: None,
+            saturated_until: MonotonicTime::default(),
+            saturation_measured_at: MonotonicTime::default(),
             disk_share: RepairShare {
                 write_bytes_per_second: max_bytes_per_second,
                 read_bytes_per_second: max_bytes_per_second,
@@ -119,10 +132,28 @@ impl RepairPacer {
         Some(now) < self.receiving_until
     }
 
+    /// Whether the received repair takes all the bandwidth that this worker allows it, or has just started. Otherwise
+    /// its senders limit it, and they become faster with each leader that this node takes from them.
+    pub fn is_saturated(&self, now: MonotonicTime) -> bool {
+        self.is_receiving(now) && now < self.saturated_until
+    }
+
+    fn update_saturation(&mut self, now: MonotonicTime) {
+        let window = now - self.saturation_measured_at;
+        if window >= SATURATION_WINDOW {
+            self.saturation_measured_at = now;
+            let blocked_time_s = std::mem::take(&mut self.acknowledgements.blocked_time_s);
+            if blocked_time_s >= MIN_SATURATED_FRACTION * window.as_secs_f64() {
+                self.saturated_until = now + RECEIVE_IDLE_TIMEOUT;
+            }
+        }
+    }
+
     fn update_receiving_state(&mut self, now: MonotonicTime) {
         if self.acknowledgements.messages.iter().any(|queued| queued.size_bytes > 0) {
             if self.receiving_until.replace(now + RECEIVE_IDLE_TIMEOUT).is_none() {
                 self.acknowledged = (now, 0);
+                self.saturated_until = now + RECEIVE_IDLE_TIMEOUT;
                 tracing::info!("repair started: receiving snapshots or missed entries");
             }
         } else if self.receiving_until.take_if(|until| *until <= now).is_some() {
@@ -185,5 +216,6 @@ impl RepairPacer {
         self.acknowledged.1 += acknowledged_bytes;
         usage.is_limited |=
             !acknowledgements.messages.is_empty() && write_bytes_per_second < self.max_bytes_per_second;
+        self.update_saturation(now);
     }
 }

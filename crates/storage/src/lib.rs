@@ -24,7 +24,8 @@ pub use os_file_system::OsFileSystem;
 pub use read_ring::{ReadRing, RingTask};
 pub use row_transfer::*;
 pub use scheduler::{
-    DiskEstimator, IoScheduler, PACING_PRESSURE, RepairShare, RepairUsage, Urgency, WorkClass, WriteClass,
+    DiskEstimator, IoScheduler, PACING_PRESSURE, RepairShare, RepairUsage, SnapshotPriority, Urgency,
+    WorkClass, WriteClass,
 };
 pub use spans::*;
 pub use write_batch::*;

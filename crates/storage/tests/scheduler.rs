@@ -206,6 +206,17 @@ fn pass_an_outdated_limit_that_starves_merges() {
 }
 
 #[test]
+fn exceed_three_times_the_rate_of_the_log_only_for_merges_with_a_backlog() {
+    let rates = [false, true].map(|has_backlog| {
+        let mut model = Model { is_engine_current: true, ..Model::new(128, &[WriteClass::Compaction]) };
+        model.scheduler.record_merge_backlog(has_backlog);
+        model.run_seconds(30);
+        model.run_seconds(10).compaction_rate
+    });
+    assert!(rates[0] < 19.0 && rates[1] > 36.0, "rates={rates:?}");
+}
+
+#[test]
 fn follow_a_limit_that_changes() {
     let mut model = Model::new(0, &[WriteClass::Flush]);
     for disk_mib_s in [32, 128, 16, 64] {

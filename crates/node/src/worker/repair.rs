@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use zonemeta_liveness::WorkerReport;
 use zonemeta_protocol::{DiskFullness, MonotonicTime};
-use zonemeta_storage::{IoScheduler, StorageResult, Urgency};
+use zonemeta_storage::{IoScheduler, PACING_PRESSURE, StorageResult, Urgency};
 
 use super::Worker;
 
@@ -32,6 +32,15 @@ impl Worker {
         scheduler.record_demand(now, usage, urgency);
         self.context.repair.disk_share = scheduler.assign_repair_share(now, self.index, usage);
         self.maintenance.flush_pressure = scheduler.get_flush_pressure();
+    }
+
+    /// Whether received repair leaves the disk no bandwidth or no space for further leaders.
+    pub(super) fn is_repair_using_disk(&self) -> bool {
+        let (repair, now) = (&self.context.repair, self.context.now.monotonic);
+        repair.is_saturated(now)
+            || repair.is_receiving(now)
+                && (self.context.write_pressure >= PACING_PRESSURE
+                    || self.get_disk_fullness() != DiskFullness::Available)
     }
 
     pub(super) fn update_write_pressure(&mut self) -> StorageResult<()> {

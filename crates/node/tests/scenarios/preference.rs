@@ -4,6 +4,7 @@ use zonemeta_protocol::{NodeId, Reconfiguration, Rejection, Reply, ShardChange, 
 use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
+use crate::standbys::list_standbys;
 
 #[test]
 fn follow_new_preference_with_leader_and_successor() {
@@ -116,4 +117,52 @@ fn shed_nothing_to_a_node_that_returns_after_both_survivors_were_overloaded() {
     for group in cluster.get_map().iter_groups().filter(|group| group.nodes[2] == third) {
         assert_ne!(cluster.find_leader(group.id), Some(third), "shard {}", group.id);
     }
+}
+
+/// Returns a cluster of 24 shards with standbys, whose third node has just started and needs a snapshot of each.
+fn start_slow_repair(is_receiver_limited: bool) -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, _) = Cluster::start_with(0, |settings| {
+        force_snapshots(settings);
+        (settings.shards_per_node, settings.replication.standby_delay) = (8, 3 * SECOND);
+        if (settings.node_id == NODE_IDS[2]) == is_receiver_limited {
+            settings.replication.repair_bytes_per_second =
+                if is_receiver_limited { 48 << 10 } else { 24 << 10 };
+        }
+    });
+    let [first, second, third] = NODE_IDS;
+    let _standby_nodes = [first, second].map(|node_id| cluster.add_node(node_id));
+    cluster[third].power_off();
+    cluster.get_map().shards.iter().for_each(|shard| cluster.put_values(shard.id, 100, 1));
+    cluster.wait_until("the shards have standbys", |cluster| !list_standbys(cluster).is_empty());
+    cluster.run_for(2 * SECOND);
+    cluster[third].power_on();
+    (cluster, NODE_IDS)
+}
+
+#[test]
+fn return_leaders_during_a_repair_only_if_its_senders_limit_it() {
+    for is_receiver_limited in [false, true] {
+        let (mut cluster, [.., third]) = start_slow_repair(is_receiver_limited);
+        cluster.wait_until("a leader returns", |cluster| cluster.count_leaders(third) > 0);
+        let start = cluster.time;
+        cluster.wait_for_health();
+        let chunk_count = cluster.list_packets(start, |header| header.kind == Kind::SnapshotChunk).len();
+        assert_eq!(chunk_count == 0, is_receiver_limited, "{chunk_count} chunks followed the first leader");
+    }
+}
+
+#[test]
+fn send_first_the_snapshots_of_shards_whose_leaders_return() {
+    let (mut cluster, [first, _, third]) = start_slow_repair(false);
+    let start = cluster.time;
+    cluster.run_for(SECOND);
+    cluster.wait_for_health();
+    let is_offer = |header: &Header| header.kind == Kind::SnapshotOffer && header.from == first;
+    let mut shard_ids = Vec::new();
+    for shard_id in cluster.list_packets(start, is_offer).iter().filter_map(|offer| offer.shard_id) {
+        shard_ids.extend((!shard_ids.contains(&shard_id)).then_some(shard_id));
+    }
+    let is_returning =
+        Vec::from_iter(shard_ids.iter().map(|&id| cluster.get_preferred_nodes(id)[0] == third));
+    assert!(is_returning[2] && is_returning.iter().rev().is_sorted(), "is_returning={is_returning:?}");
 }

@@ -27,6 +27,7 @@ mod retransmission;
 mod rollback;
 mod row_repair;
 mod skipped_splits;
+mod snapshot_priority;
 mod snapshot_receiver;
 mod snapshot_sender;
 mod snapshot_space;

@@ -69,6 +69,10 @@ impl Replica {
         ids.find(|id| Some(id.get_node_id()) != failed_node) == Some(self.header.replica_id)
     }
 
+    pub(super) fn is_best_voter(&self, context: &ReplicaContext, id: ReplicaId) -> bool {
+        self.rank_voters(context).first().is_some_and(|(_, voter)| voter.id == id)
+    }
+
     /// Loss does not count between the only two live voters. It may be that of their own link, which each notices at a
     /// different time, so that each would yield to the other.
     pub(super) fn is_outranked_by(&self, context: &ReplicaContext, other: ReplicaId) -> bool {

@@ -17,9 +17,6 @@ use crate::snapshot::{RangeBase, SnapshotAcceptance, SnapshotChunk, SnapshotOffe
 use crate::stream::StreamKind;
 use crate::{ReplicaContext, ReplicaId, ReplicaJob, ShardMessage, row_keys};
 
-/// Per worker. Each snapshot pins engine files and log entries until it ends, and repeats its latest chunks after an
-/// interruption. The second one runs while the first waits for an answer or a sync.
-const MAX_CONCURRENT_SNAPSHOT_COUNT: usize = 2;
 /// Per job.
 const READ_CHUNK_COUNT: usize = 4;
 /// However slow the link is.
@@ -150,10 +147,10 @@ impl Replica {
         };
         let is_live = Self::find_live_member(context, &follower.member).is_some();
         let is_queued = follower.progress.queue_snapshot(is_live, context.now.monotonic);
-        let has_permit = Arc::strong_count(&context.snapshot_permit) <= MAX_CONCURRENT_SNAPSHOT_COUNT;
-        if !(is_queued && has_permit) {
+        if !(is_queued && self.request_snapshot_permit(context, id)) {
             return;
         }
+        let follower = self.find_follower(id).expect("the follower was just found");
         let (shard_id, log_index) = (self.header.descriptor.id, self.applied.entry.index);
         tracing::debug!(shard_id = shard_id.0, to = id.get_node_id().0, log_index, "sending a snapshot");
         let round_count = follower.progress.get_snapshot_round_count();
@@ -334,6 +331,7 @@ impl Replica {
         }
         failed_snapshot_ids.into_iter().for_each(|snapshot_id| self.end_snapshot(snapshot_id));
         waiting_ids.iter().for_each(|&id| self.handle_snapshot_request(context, id));
+        self.report_snapshot_priority(context);
         !waiting_ids.is_empty() || self.iter_snapshot_senders().next().is_some()
     }
 }

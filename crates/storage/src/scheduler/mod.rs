@@ -19,7 +19,7 @@ use self::budget::{Budget, Demand, INITIAL_BYTES_PER_SECOND};
 pub use self::estimator::DiskEstimator;
 use self::flush_backlog::FlushBacklog;
 use self::flush_ramp::FlushRamp;
-pub use self::processor::{ProcessorScheduler, WorkClass};
+pub use self::processor::{ProcessorScheduler, SnapshotPriority, WorkClass};
 
 /// Admission control paces mutations beyond this write pressure. Repair has slowed to its minimum below it.
 pub const PACING_PRESSURE: f64 = 0.5;
@@ -64,6 +64,7 @@ pub struct RepairUsage {
     pub read_bytes: u64,
     /// Whether a chunk waited for its share of the read budget.
     pub is_read_limited: bool,
+    pub snapshot_priority: SnapshotPriority,
 }
 
 /// The disk traffic that one worker's repair may cause.
@@ -116,6 +117,7 @@ pub struct IoScheduler {
     /// A flush needs all of the engine's rate until then.
     flush_exclusive_until: MonotonicTime,
     merge_active_until: MonotonicTime,
+    has_merge_backlog: bool,
     /// The latest request of a flush or a merge, granted or not.
     engine_active_at: MonotonicTime,
     receive_active_until: MonotonicTime,
@@ -174,6 +176,11 @@ impl IoScheduler {
         now - self.engine_active_at
     }
 
+    /// Call before each write of a merge, with whether a partition has more runs than the engine's policy allows.
+    pub fn record_merge_backlog(&mut self, has_backlog: bool) {
+        self.has_merge_backlog = has_backlog;
+    }
+
     pub fn finish_flush(&mut self) {
         self.flush_backlog.finish_flush();
     }
@@ -203,6 +210,7 @@ impl IoScheduler {
     /// Call at least once per 100 ms.
     pub fn record_demand(&mut self, now: MonotonicTime, usage: RepairUsage, urgency: Urgency) {
         self.demand.urgency = self.demand.urgency.max(urgency);
+        self.processor.record_snapshot_priority(now, usage.snapshot_priority);
         if usage.is_receiving {
             if !usage.is_leading {
                 self.demand.urgency = self.demand.urgency.max(Urgency::Repairing);
@@ -230,7 +238,7 @@ impl IoScheduler {
             self.engine_active_at = now;
         }
         let cost_bytes = size_bytes.max(MIN_WRITE_COST_BYTES);
-        let engine_rate = self.limit_rate(ENGINE_RATE_FACTOR);
+        let engine_rate = self.compute_engine_rate();
         let (result, rate) = match class {
             WriteClass::Flush => (self.flush_limiter.check_delay(now), self.compute_flush_rate(now)),
             WriteClass::Scrub if now < self.receive_active_until => return Err(CONTROL_INTERVAL),
@@ -277,6 +285,14 @@ impl IoScheduler {
         self.budget.get_bytes_per_second().min(required_rate)
     }
 
+    /// The write amplification grows with the engine, so merges with a backlog may take the whole budget.
+    fn compute_engine_rate(&self) -> f64 {
+        match self.has_merge_backlog {
+            true => self.budget.get_bytes_per_second(),
+            false => self.limit_rate(ENGINE_RATE_FACTOR),
+        }
+    }
+
     fn compute_flush_rate(&self, now: MonotonicTime) -> f64 {
         let share = if now < self.receive_active_until { 0.5 } else { 1.0 };
         // A table is smaller than the log of its rows. At the log's full rate, a queue might never drain.
@@ -290,11 +306,10 @@ impl IoScheduler {
 
     /// Returns whether the engine has to wait, and a larger budget would shorten that.
     fn is_engine_limited(&self, now: MonotonicTime) -> bool {
-        let is_limited = |limiter: RateLimiter, log_rate_factor| {
-            now < limiter.0 && self.limit_rate(log_rate_factor) == self.budget.get_bytes_per_second()
-        };
-        is_limited(self.flush_limiter, FLUSH_RATE_FACTOR)
-            || (now < self.merge_active_until && is_limited(self.shared_limiter, ENGINE_RATE_FACTOR))
+        let is_limited =
+            |limiter: RateLimiter, rate| now < limiter.0 && rate == self.budget.get_bytes_per_second();
+        is_limited(self.flush_limiter, self.limit_rate(FLUSH_RATE_FACTOR))
+            || (now < self.merge_active_until && is_limited(self.shared_limiter, self.compute_engine_rate()))
     }
 
     fn charge_budget(&mut self, now: MonotonicTime, size_bytes: u64, bytes_per_second: f64) {

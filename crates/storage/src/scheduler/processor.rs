@@ -10,6 +10,18 @@ use zonemeta_protocol::MonotonicTime;
 
 /// The time that a slice has waited for the core or the disk counts toward its pause, up to this much.
 const MAX_CREDIT: Duration = Duration::from_millis(30);
+/// Covers the interval between two reports of each worker.
+const PRIORITY_RETENTION: Duration = Duration::from_millis(250);
+
+/// The highest among the snapshots that a worker sends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SnapshotPriority {
+    #[default]
+    None,
+    /// The receiver has just returned, and no commit waits for it.
+    Low,
+    Normal,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WorkClass {
@@ -17,6 +29,9 @@ pub enum WorkClass {
     Merge,
     /// The reads of snapshots.
     Repair,
+    /// Replaces `Repair` while all snapshots have [`SnapshotPriority::Low`], and counts toward the share of merges. The
+    /// senders still lead the receiver's shards, and gain processor time with each snapshot that ends.
+    LowPriorityRepair,
     /// The pages of bulk jobs. Each worker paces its own, because they run on the threads of requests.
     Bulk,
 }
@@ -28,15 +43,17 @@ impl WorkClass {
     /// Returns the fraction of each worker's core that the class gets at any load, unless it is behind.
     fn get_min_share(self) -> f64 {
         match self {
-            WorkClass::Merge | WorkClass::Repair => 0.08,
-            WorkClass::Bulk => 0.05,
+            WorkClass::Repair => 0.08,
+            WorkClass::LowPriorityRepair => 0.025,
+            WorkClass::Merge | WorkClass::Bulk => 0.05,
         }
     }
 
     /// Returns the highest load without a pause, and the lowest with only the guaranteed share.
     fn get_load_limits(self) -> (f64, f64) {
         match self {
-            WorkClass::Merge | WorkClass::Repair => (0.7, 0.9),
+            WorkClass::Repair => (0.7, 0.9),
+            WorkClass::Merge | WorkClass::LowPriorityRepair => (0.75, 0.95),
             WorkClass::Bulk => (0.4, 0.85),
         }
     }
@@ -57,8 +74,12 @@ pub struct ProcessorScheduler {
     /// Of the busiest worker.
     load: f64,
     worker_count: usize,
+    /// That of the latest slice of a merge.
+    merge_backlog: f64,
+    /// By [`SnapshotPriority`].
+    priority_active_until: [MonotonicTime; 3],
     /// By class.
-    paused_until: [MonotonicTime; 3],
+    paused_until: [MonotonicTime; 4],
 }
 
 impl ProcessorScheduler {
@@ -66,14 +87,31 @@ impl ProcessorScheduler {
         (self.load, self.worker_count) = (load, worker_count);
     }
 
+    pub(super) fn record_snapshot_priority(&mut self, now: MonotonicTime, priority: SnapshotPriority) {
+        self.priority_active_until[priority as usize] = now + PRIORITY_RETENTION;
+    }
+
+    fn has_low_snapshot_priority(&self, now: MonotonicTime) -> bool {
+        let is_active = |priority| now < self.priority_active_until[priority as usize];
+        is_active(SnapshotPriority::Low) && !is_active(SnapshotPriority::Normal)
+    }
+
     /// Returns the pause after a slice that has taken `cpu_time`. See [`WorkClass::compute_pause_ratio`] for `backlog`.
     pub fn charge_slice(
         &mut self,
         now: MonotonicTime,
-        class: WorkClass,
+        mut class: WorkClass,
         cpu_time: Duration,
         backlog: f64,
     ) -> Duration {
+        match class {
+            WorkClass::Merge => self.merge_backlog = backlog,
+            WorkClass::Repair if self.has_low_snapshot_priority(now) => {
+                self.charge_slice(now, WorkClass::Merge, cpu_time, self.merge_backlog);
+                class = WorkClass::LowPriorityRepair;
+            }
+            _ => {}
+        }
         let ratio = class.compute_pause_ratio(self.load, backlog, self.worker_count.max(1));
         let paused_until = &mut self.paused_until[class as usize];
         if ratio == 0.0 {
@@ -107,7 +145,7 @@ mod tests {
         for thread_count in [1, 4] {
             let shares = [WorkClass::Merge, WorkClass::Repair]
                 .map(|class| measure_share(class, 1.0, 0.0, thread_count));
-            assert_eq!(shares, [8, 8], "thread_count={thread_count}");
+            assert_eq!(shares, [5, 8], "thread_count={thread_count}");
         }
         assert_eq!(measure_share(WorkClass::Repair, 0.7, 0.0, 4), 400);
     }
@@ -115,6 +153,25 @@ mod tests {
     #[test]
     fn raise_the_share_of_merges_with_their_backlog() {
         let shares = [0.0, 0.25, 0.5, 1.0].map(|backlog| measure_share(WorkClass::Merge, 1.0, backlog, 1));
-        assert_eq!(shares, [8, 15, 28, 100]);
+        assert_eq!(shares, [5, 11, 22, 100]);
+    }
+
+    #[test]
+    fn take_the_share_of_low_priority_snapshots_from_merges() {
+        use SnapshotPriority::{Low, Normal};
+        for (priorities, expected_permilles) in [([Low, Low], [25, 25]), ([Normal, Low], [50, 80])] {
+            let (mut scheduler, slice) = (ProcessorScheduler::default(), Duration::from_millis(1));
+            scheduler.record_load(1.0, 1);
+            let mut threads = [WorkClass::Merge, WorkClass::Repair].map(|class| (MonotonicTime(0), class, 0));
+            while let Some((time, class, slice_count)) =
+                threads.iter_mut().min_by_key(|thread| thread.0).filter(|thread| thread.0.0 < 100_000_000_000)
+            {
+                priorities.iter().for_each(|&priority| scheduler.record_snapshot_priority(*time, priority));
+                *time = *time + slice + scheduler.charge_slice(*time + slice, *class, slice, 0.0);
+                *slice_count += 1;
+            }
+            let permilles = threads.map(|(.., slice_count)| (slice_count + 50) / 100);
+            assert_eq!(permilles, expected_permilles, "priorities={priorities:?}");
+        }
     }
 }

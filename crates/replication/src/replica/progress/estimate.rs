@@ -3,7 +3,7 @@
 use zonemeta_storage::ExportSpan;
 
 use super::Lag;
-use crate::membership::Role;
+use crate::membership::{Member, Role};
 use crate::replica::leadership::Follower;
 use crate::{Replica, ReplicaContext, row_keys};
 
@@ -16,14 +16,18 @@ impl Replica {
             .sum()
     }
 
+    /// Whether `member` is a learner, or replaces a lost disk.
+    pub(in crate::replica) fn is_new_replica(&self, member: &Member) -> bool {
+        member.role == Role::Learner || self.find_rebuilding_voter() == Some(member)
+    }
+
     fn estimate_follower_bytes(&self, context: &ReplicaContext, follower: &Follower) -> u64 {
         if let Some(size_bytes) = follower.progress.find_sender().and_then(|sender| sender.remaining_bytes) {
             return size_bytes;
         }
         if follower.progress.needs_snapshot() {
             // The follower has not reported the state of its rows yet. A new one usually has none.
-            let is_new = follower.member.role == Role::Learner
-                || self.find_rebuilding_voter() == Some(&follower.member);
+            let is_new = self.is_new_replica(&follower.member);
             let first_sequence = self.history.find_first_sequence().filter(|_| !is_new);
             let spans = row_keys::list_spans(&self.header.descriptor).into_iter();
             let spans = spans.map(|(start, end)| ExportSpan { start, end, first_sequence });

@@ -9,8 +9,8 @@ use crate::replica::snapshot_sender::SnapshotSender;
 pub(super) enum SnapshotPhase {
     #[default]
     Inactive,
-    /// The worker has no permit for another snapshot.
-    Queued,
+    /// It has waited for a permit since that time.
+    Queued(MonotonicTime),
     Sending(Box<SnapshotSender>),
 }
 
@@ -29,6 +29,15 @@ impl FollowerProgress {
         self.snapshot_round_count
     }
 
+    /// Whether no snapshot was refused or has timed out in this term, and none was sent since the follower last caught up.
+    pub fn is_first_snapshot(&self) -> bool {
+        self.snapshot_round_count == 0 && self.next_offer_at == MonotonicTime::default()
+    }
+
+    pub fn find_queueing_time(&self) -> Option<MonotonicTime> {
+        if let SnapshotPhase::Queued(time) = self.snapshot { Some(time) } else { None }
+    }
+
     pub fn find_sender(&self) -> Option<&SnapshotSender> {
         if let SnapshotPhase::Sending(sender) = &self.snapshot { Some(sender) } else { None }
     }
@@ -44,13 +53,14 @@ impl FollowerProgress {
             return false;
         }
         let is_queued = is_live && self.next_offer_at <= now;
-        self.snapshot = if is_queued { SnapshotPhase::Queued } else { SnapshotPhase::Inactive };
+        let queued_at = self.find_queueing_time().unwrap_or(now);
+        self.snapshot = if is_queued { SnapshotPhase::Queued(queued_at) } else { SnapshotPhase::Inactive };
         is_queued
     }
 
     pub fn start_snapshot(&mut self, sender: SnapshotSender) {
         assert!(
-            matches!(self.snapshot, SnapshotPhase::Queued) && self.resume_index.is_none(),
+            matches!(self.snapshot, SnapshotPhase::Queued(_)) && self.resume_index.is_none(),
             "the snapshot at index {} was not queued; the retained index is {:?}",
             sender.get_log_index(),
             self.find_retained_index()
