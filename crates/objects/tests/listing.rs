@@ -355,6 +355,7 @@ fn list_exactly_the_applied_records_while_writes_race_with_cached_scans() {
                 let start = [prefix, prefix, "d/a/2", "d/b/"][random.random_range(0..4)];
                 let end = Position([&layout.locate_key(prefix).0[..], &[0xFF]].concat().into());
                 let max_entries = [1, 2, 100, 1000][random.random_range(0..4)];
+                shard.set_miss_probability(0.5);
                 let reply_id = shard.submit_request(ShardRequest::Scan(ScanRequest {
                     range: PositionRange { start: layout.locate_key(start), end },
                     prefix_length: prefix.len() as u16,
@@ -363,6 +364,7 @@ fn list_exactly_the_applied_records_while_writes_race_with_cached_scans() {
                     max_content_bytes: 0,
                     kind: ScanKind::Objects,
                 }));
+                shard.set_miss_probability(0.0);
                 if !shard.read_jobs.is_empty() && random.random() {
                     // Its result arrives after later writes.
                     shard.run_read_job(0);
@@ -385,4 +387,45 @@ fn list_exactly_the_applied_records_while_writes_race_with_cached_scans() {
             }
         }
     }
+}
+
+#[test]
+fn repeat_a_first_page_without_reads_until_a_write_may_change_it() {
+    let layout = BucketLayout { stripe_count: 1, ..LAYOUT };
+    let mut cluster = Cluster { layout, shards: vec![Shard::new()], ..Cluster::new(0) };
+    let put_key =
+        |cluster: &mut Cluster, key| cluster.execute_write(layout.locate_key(key), build_mutation(&[]));
+    let start = layout.locate_key("d/");
+    let scan = ScanRequest {
+        range: PositionRange { end: Position([&start.0[..], &[0xFF]].concat().into()), start },
+        prefix_length: 2,
+        delimiter: String::new(),
+        max_entries: 1,
+        max_content_bytes: 0,
+        kind: ScanKind::Objects,
+    };
+    // Returns whether the scan needs the disk. Its result is delivered by the next call.
+    let start_scan = |cluster: &mut Cluster| {
+        let shard = &mut cluster.shards[0];
+        shard.finish_reads();
+        shard.set_miss_probability(1.0);
+        shard.submit_request(ShardRequest::Scan(scan.clone()));
+        shard.set_miss_probability(0.0);
+        let has_job = !shard.read_jobs.is_empty();
+        if has_job {
+            shard.run_read_job(0);
+        }
+        has_job
+    };
+    ["d/b", "d/c"].into_iter().for_each(|key| _ = put_key(&mut cluster, key));
+    assert!(start_scan(&mut cluster) && !start_scan(&mut cluster));
+    ["c/a", "d/c", "d/d"].into_iter().for_each(|key| _ = put_key(&mut cluster, key));
+    assert!(!start_scan(&mut cluster));
+    put_key(&mut cluster, "d/b");
+    assert!(start_scan(&mut cluster));
+    // This write is evaluated after that scan has read its rows, and before its result arrives.
+    let version = put_key(&mut cluster, "d/a");
+    assert!(start_scan(&mut cluster) && !start_scan(&mut cluster));
+    let entries = execute_scan(&mut cluster.shards[0], scan.clone()).entries;
+    assert!(matches!(&entries[..], [ListEntry::Object(object)] if object.version == version), "{entries:?}");
 }
