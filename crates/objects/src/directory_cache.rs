@@ -15,9 +15,9 @@ const ENCODED_SLASH: u8 = b'/' + 1;
 /// Bounds the lookups of a write, which checks each directory above its key.
 const MAX_DIRECTORY_BYTES: usize = 256;
 const DIRECTORY_OVERHEAD_BYTES: usize = 256;
-pub(crate) const RESERVATION_BYTES: usize = 64 << 10;
+const RESERVATION_BYTES: usize = 64 << 10;
 /// The cache is emptied after this many ticks without a hit, so that an idle shard returns its memory.
-pub(crate) const MAX_TICK_COUNT: u32 = 60;
+const MAX_TICK_COUNT: u32 = 60;
 
 #[derive(Default)]
 pub(crate) struct DirectoryCache {
@@ -47,31 +47,17 @@ fn get_first_component(key: &[u8]) -> &[u8] {
     key.split_inclusive(|&byte| byte == ENCODED_SLASH).next().unwrap_or_default()
 }
 
-/// Returns the position of the directory that `scan` lists, and its start without that. Returns `None` for other scans.
-pub(crate) fn split_directory(scan: &ScanRequest) -> Option<(&[u8], &[u8])> {
+/// Returns the position of the directory that `scan` lists, and its start without that. Returns `None` for other
+/// scans, and for a start among the keys of a subdirectory.
+fn split_start(scan: &ScanRequest) -> Option<(&[u8], &[u8])> {
     let (directory, start) =
         scan.range.start.0.split_at_checked(STRIPE_PREFIX_BYTES + usize::from(scan.prefix_length))?;
-    let is_directory = directory.len() <= MAX_DIRECTORY_BYTES
+    let is_cacheable = scan.delimiter == "/"
+        && directory.len() <= MAX_DIRECTORY_BYTES
         && (scan.prefix_length == 0 || directory.ends_with(&[ENCODED_SLASH]))
-        && scan.range.end.0.strip_prefix(directory) == Some(&[0xFF]);
-    is_directory.then_some((directory, start))
-}
-
-/// Like [`split_directory`], but requires the delimiter `/`, and a start that is not among the keys of a subdirectory.
-fn split_start(scan: &ScanRequest) -> Option<(&[u8], &[u8])> {
-    split_directory(scan).filter(|(_, start)| {
-        scan.delimiter == "/" && matches!(start[get_first_component(start).len()..], [] | [0xFF])
-    })
-}
-
-/// Iterates over the directories of up to `max_bytes` that contain `position`, each with the rest of its key.
-pub(crate) fn iter_directories(
-    position: &Position,
-    max_bytes: usize,
-) -> impl Iterator<Item = (&[u8], &[u8])> {
-    let lengths = STRIPE_PREFIX_BYTES..position.0.len().min(max_bytes) + 1;
-    let parts = lengths.map(|length| position.0.split_at(length));
-    parts.filter(|(prefix, _)| prefix.len() == STRIPE_PREFIX_BYTES || prefix.ends_with(&[ENCODED_SLASH]))
+        && scan.range.end.0.strip_prefix(directory) == Some(&[0xFF])
+        && matches!(start[get_first_component(start).len()..], [] | [0xFF]);
+    is_cacheable.then_some((directory, start))
 }
 
 impl Directory {
@@ -163,8 +149,11 @@ impl DirectoryCache {
     }
 
     pub fn record_write(&mut self, position: &Position, is_put: bool) {
-        for (prefix, key) in iter_directories(position, self.max_directory_bytes) {
-            if let Some(directory) = self.directories.get_mut(prefix) {
+        for length in STRIPE_PREFIX_BYTES..=position.0.len().min(self.max_directory_bytes) {
+            let (prefix, key) = position.0.split_at(length);
+            if (length == STRIPE_PREFIX_BYTES || prefix.ends_with(&[ENCODED_SLASH]))
+                && let Some(directory) = self.directories.get_mut(prefix)
+            {
                 directory.record_write(key, is_put);
             }
         }

@@ -212,7 +212,6 @@ impl ObjectMachine {
             self.empty_ranges.record_put(position);
         }
         self.directories.record_write(position, value.is_some());
-        self.first_pages.record_write(position);
         // A clone would allocate a reference count too, and release it after it has left the cache.
         self.in_flight_records.insert_row(Position(Bytes::copy_from_slice(&position.0)), value, sequence);
     }

@@ -25,7 +25,7 @@
 //! | `shard_time`, `used_times`, `sweep` | Request ID expiry, and the purge of expired outcomes |
 //! | `rows`, `record_row`, `digest`, `machine_state`, `stored_types` | Stored formats |
 //! | `memory` | The reservations of large results and large replaced rows |
-//! | `outcome_filter`, `empty_ranges`, `history_free_ranges`, `directory_cache`, `first_page_cache` | Avoidable lookups and scans |
+//! | `outcome_filter`, `empty_ranges`, `history_free_ranges`, `directory_cache` | Avoidable lookups and scans |
 
 mod bucket_table;
 mod buckets;
@@ -39,7 +39,6 @@ mod digest;
 mod directory_cache;
 mod empty_ranges;
 mod extents;
-mod first_page_cache;
 mod garbage;
 mod garbage_ages;
 mod garbage_scan;

@@ -26,7 +26,6 @@ use crate::change_feed::{ChangeLogBudget, LogTail};
 use crate::commit_clock::CommitClock;
 use crate::directory_cache::DirectoryCache;
 use crate::empty_ranges::{EmptyRanges, WatchId};
-use crate::first_page_cache::FirstPageCache;
 use crate::garbage::GarbageScan;
 use crate::garbage_ages::GarbageAges;
 use crate::history_free_ranges::HistoryFreeRanges;
@@ -186,7 +185,6 @@ pub struct ObjectMachine {
     pub(crate) lifecycle: Lifecycle,
     pub(crate) garbage_ages: GarbageAges,
     pub(crate) directories: DirectoryCache,
-    pub(crate) first_pages: FirstPageCache,
     pub(crate) empty_ranges: EmptyRanges,
     pub(crate) history_free_ranges: HistoryFreeRanges,
     pub(crate) memory: RequestMemory,
@@ -226,7 +224,6 @@ impl ObjectMachine {
             empty_ranges: EmptyRanges::default(),
             history_free_ranges: HistoryFreeRanges::default(),
             directories: DirectoryCache::default(),
-            first_pages: FirstPageCache::default(),
             garbage_ages: GarbageAges::default(),
             blocked_keys: FxHashMap::default(),
             outcome_filter: OutcomeFilter::new(state.newest_outcome_ms),
@@ -490,9 +487,6 @@ impl StateMachine for ObjectMachine {
             }
             ReadResult::ObjectScan(reply_id, reply, watch_id, empty_end) => {
                 self.empty_ranges.finish_watch(watch_id, empty_end);
-                if let Ok((Reply::Scan(response), _)) = &reply {
-                    self.first_pages.finish_scan(&self.memory, watch_id, response);
-                }
                 context.effects.responses.push((reply_id, reply.map(|(reply, _)| reply)));
             }
             ReadResult::HistoryScan(end) => self.history_free_ranges.finish_scan(end),
@@ -604,7 +598,6 @@ impl StateMachine for ObjectMachine {
         self.trim_log(context);
         self.tick_lifecycle(context);
         self.directories.handle_tick();
-        self.first_pages.handle_tick();
         if Feature::Usage.is_enabled(context.cluster_version) && self.start_loading(context) {
             self.advance_count(context);
             self.tick_quotas(context);

@@ -12,7 +12,6 @@ use zonemeta_storage::{
 };
 
 use crate::empty_ranges::find_empty_end;
-use crate::first_page_cache::PageScan;
 use crate::garbage::{GarbageForm, GarbageRequest, find_excluded_bytes};
 use crate::machine::{
     ObjectMachine, ReadResult, start_request_read, start_resumable_read, start_snapshot_read,
@@ -80,16 +79,9 @@ impl ObjectMachine {
     ) {
         let (start, shard_end) = (scan.range.start.clone(), self.range.end.clone());
         let is_short = scan.max_entries <= MAX_INLINE_ENTRY_COUNT;
-        if is_short
-            && let Some(response) = self
-                .directories
-                .answer_scan(&scan, &shard_end)
-                .or_else(|| self.first_pages.answer_scan(&scan))
-        {
+        if is_short && let Some(response) = self.directories.answer_scan(&scan, &shard_end) {
             return context.effects.responses.push((reply_id, Ok(Reply::Scan(response))));
         }
-        let page_scan =
-            PageScan::new(&scan, &shard_end, self.in_flight_records.iter_keys()).filter(|_| is_short);
         self.empty_ranges.skip_empty_start(&mut scan.range);
         let block_reads = BlockReads::default();
         let cached_reader = NonblockingReader { engine: &**context.engine, block_reads: &block_reads };
@@ -97,16 +89,10 @@ impl ObjectMachine {
         if is_short && let Ok(response) = scan_objects(&cached_reader, &scan, &shard_end) {
             scan.range.start = start;
             self.directories.store_scan(&self.memory, &scan, &response, self.in_flight_records.iter_keys());
-            if let Some(page_scan) = page_scan {
-                self.first_pages.store_response(&self.memory, page_scan, &response);
-            }
             return context.effects.responses.push((reply_id, Ok(Reply::Scan(response))));
         }
         let watch_id =
             self.empty_ranges.start_watch(&start, &scan.range.end, self.in_flight_records.iter_keys());
-        if let Some(page_scan) = page_scan {
-            self.first_pages.start_scan(watch_id, page_scan);
-        }
         let memory = self.memory.clone();
         start_resumable_read(context, reply_id, block_reads, move |reader| {
             let response = scan_objects(reader, &scan, &shard_end)?;
