@@ -1,10 +1,10 @@
 //! Decides when a worker proposes, sends its frames and submits its log write.
 //!
-//! Entries, messages and syncs cost more than their bytes do. An idle worker handles each at once. A busy one
-//! works in cycles: it submits one log write at a grid point, and when that write is synced it proposes and
-//! sends one frame per peer, which holds the new entries and the acknowledgements. All workers of a node share
-//! the grid, and therefore the syncs. While it has processor time to spare, a worker also proposes and sends once
-//! between two syncs. journal/batching.md has the measurements.
+//! Entries, messages and syncs cost more than their bytes do. An idle worker handles each at once. A loaded one
+//! works in cycles: once per cycle, each shard proposes an entry and starts a round, and each peer gets one frame. That
+//! costs time per shard. A sync and a frame of responses do not, so they follow within a third of a cycle. All workers of a
+//! node submit their log writes on one grid, and therefore share the syncs. journal/replication-cycle.md has the
+//! measurements.
 
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ const MIN_BUSY_LOG_INTERVAL: Duration = Duration::from_micros(1500);
 const MIN_SHARED_LOG_INTERVAL: Duration = Duration::from_millis(2);
 /// A frame costs only processor time, which `requested_interval` accounts for.
 const MIN_BUSY_FRAME_INTERVAL: Duration = Duration::from_millis(1);
+const LOG_WRITES_PER_CYCLE: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Batching {
@@ -24,8 +25,10 @@ pub(crate) struct Batching {
     message_count: usize,
     /// Set by the host from its processor load.
     pub requested_interval: Duration,
-    frames_sent_at: MonotonicTime,
     frames_due_at: MonotonicTime,
+    /// `None` from a sync until the next responses, which include its acknowledgements.
+    responses_due_at: Option<MonotonicTime>,
+    is_sync_pending: bool,
     log_write_due_at: MonotonicTime,
 }
 
@@ -48,38 +51,71 @@ impl Batching {
         if self.is_busy { self.requested_interval.max(min_busy_interval) } else { self.requested_interval }
     }
 
-    pub fn handle_log_synced(&mut self) {
-        self.frames_due_at = MonotonicTime::default();
+    fn get_log_interval(&self) -> Duration {
+        let min_interval = if self.is_log_shared { MIN_SHARED_LOG_INTERVAL } else { MIN_BUSY_LOG_INTERVAL };
+        self.get_interval(min_interval).min(min_interval).max(self.requested_interval / LOG_WRITES_PER_CYCLE)
     }
 
+    /// Whether a cycle is longer than the interval between log writes. Otherwise each sync starts a cycle.
+    fn is_cycle_divided(&self) -> bool {
+        self.requested_interval > self.get_log_interval()
+    }
+
+    pub fn handle_log_synced(&mut self) {
+        (self.responses_due_at, self.is_sync_pending) = (None, false);
+        if !self.is_cycle_divided() {
+            self.frames_due_at = MonotonicTime::default();
+        }
+    }
+
+    /// Returns whether a cycle starts.
     pub fn take_frame_slot(&mut self, now: MonotonicTime) -> bool {
         let is_due = self.frames_due_at <= now;
         if is_due {
-            (self.frames_sent_at, self.frames_due_at) =
-                (now, now + self.get_interval(MIN_BUSY_FRAME_INTERVAL));
+            self.frames_due_at = now + self.get_interval(MIN_BUSY_FRAME_INTERVAL);
+            self.responses_due_at = Some(now);
         }
         is_due
     }
 
-    /// If frames leave once per cycle, a log write postpones them until its sync, by at most one interval.
-    pub fn take_log_slot(&mut self, now: MonotonicTime) -> bool {
-        let min_interval = if self.is_log_shared { MIN_SHARED_LOG_INTERVAL } else { MIN_BUSY_LOG_INTERVAL };
-        let (is_due, interval) = (self.log_write_due_at <= now, self.get_interval(min_interval));
+    /// Returns whether the queued messages leave within the cycle. Confirmations wait for a sync that is about to
+    /// end, and share a frame with its acknowledgements.
+    pub fn take_response_slot(&mut self, now: MonotonicTime, has_log_records: bool) -> bool {
+        let expects_sync = has_log_records || self.is_sync_pending;
+        let is_due = self.is_cycle_divided()
+            && self.responses_due_at.is_none_or(|due_at| due_at <= now && !expects_sync);
         if is_due {
+            self.responses_due_at = Some(now + self.get_log_interval());
+        }
+        is_due
+    }
+
+    pub fn take_log_slot(&mut self, now: MonotonicTime) -> bool {
+        let is_due = self.log_write_due_at <= now;
+        if is_due {
+            let interval = self.get_log_interval();
             let interval_ns = interval.as_nanos() as u64;
             self.log_write_due_at =
                 MonotonicTime(now.0 - now.0.checked_rem(interval_ns).unwrap_or(0)) + interval;
-            if self.get_interval(MIN_BUSY_FRAME_INTERVAL) == interval {
-                self.frames_due_at = self.frames_sent_at + 2 * interval;
-            }
+            self.is_sync_pending = true;
         }
         is_due
     }
 
-    /// Returns when deferred work is due, if there can be any.
-    pub fn find_deadline(&self, has_frame_work: bool, has_log_records: bool) -> Option<MonotonicTime> {
-        let frames_due_at = has_frame_work.then_some(self.frames_due_at);
-        frames_due_at.into_iter().chain(has_log_records.then_some(self.log_write_due_at)).min()
+    /// A tick advances every active shard, so it takes the start of the cycle that is nearest to `tick_at`. Call at such a start.
+    pub fn is_tick_due(&self, now: MonotonicTime, tick_at: MonotonicTime) -> bool {
+        tick_at <= now + self.requested_interval / 2
+    }
+
+    /// Returns when the next tick or deferred work is due.
+    pub fn get_deadline(
+        &self,
+        tick_at: MonotonicTime,
+        has_frame_work: bool,
+        has_log_records: bool,
+    ) -> MonotonicTime {
+        let cycle_at = if has_frame_work { self.frames_due_at } else { self.frames_due_at.max(tick_at) };
+        if has_log_records { cycle_at.min(self.log_write_due_at) } else { cycle_at }
     }
 }
 
@@ -108,14 +144,46 @@ mod tests {
         assert!(batching.take_log_slot(convert_ms(4)) && batching.take_frame_slot(convert_ms(4)));
     }
 
+    fn build_loaded_batching() -> Batching {
+        Batching { requested_interval: Duration::from_millis(12), ..Batching::default() }
+    }
+
     #[test]
-    fn send_frames_after_a_sync_or_after_two_intervals() {
-        let mut batching = Batching { requested_interval: Duration::from_millis(4), ..Batching::default() };
-        assert!(batching.take_frame_slot(convert_ms(1)) && batching.take_log_slot(convert_ms(2)));
-        assert_eq!(batching.find_deadline(false, true), Some(convert_ms(4)));
-        assert!(batching.take_log_slot(convert_ms(4)) && batching.take_log_slot(convert_ms(8)));
-        assert!(!batching.take_frame_slot(convert_ms(8)) && batching.take_frame_slot(convert_ms(9)));
+    fn write_log_and_respond_three_times_per_cycle() {
+        let (mut batching, mut counts) = (build_loaded_batching(), [0; 3]);
+        for now in (0..120).map(convert_ms) {
+            let is_cycle_start = batching.take_frame_slot(now);
+            counts[0] += u32::from(is_cycle_start);
+            counts[1] += u32::from(!is_cycle_start && batching.take_response_slot(now, true));
+            if batching.take_log_slot(now) {
+                counts[2] += 1;
+                batching.handle_log_synced();
+            }
+        }
+        assert_eq!(counts, [10, 30, 30]);
+    }
+
+    #[test]
+    fn delay_confirmations_only_for_a_sync_or_a_log_interval() {
+        let mut batching = build_loaded_batching();
+        assert!(batching.take_frame_slot(convert_ms(0)) && batching.take_response_slot(convert_ms(1), false));
+        assert!(
+            !batching.take_response_slot(convert_ms(4), false)
+                && !batching.take_response_slot(convert_ms(5), true)
+        );
+        assert!(batching.take_log_slot(convert_ms(5)) && !batching.take_response_slot(convert_ms(6), false));
         batching.handle_log_synced();
-        assert!(batching.take_frame_slot(convert_ms(10)) && !batching.take_frame_slot(convert_ms(13)));
+        assert!(batching.take_response_slot(convert_ms(7), true) && !batching.take_frame_slot(convert_ms(7)));
+    }
+
+    #[test]
+    fn tick_at_start_of_nearest_cycle() {
+        let mut batching = build_loaded_batching();
+        assert!(
+            batching.take_frame_slot(convert_ms(40)) && !batching.is_tick_due(convert_ms(40), convert_ms(50))
+        );
+        assert_eq!(batching.get_deadline(convert_ms(50), false, false), convert_ms(52));
+        assert_eq!(batching.get_deadline(convert_ms(100), false, false), convert_ms(100));
+        assert!(batching.is_tick_due(convert_ms(46), convert_ms(50)));
     }
 }

@@ -18,7 +18,7 @@ pub(crate) use self::cycle::Batching;
 pub(crate) use self::processor::WorkerLoads;
 
 /// The replication cycle at level 1.
-const MAX_CYCLE_INTERVAL: Duration = Duration::from_millis(12);
+const MAX_CYCLE_INTERVAL: Duration = Duration::from_millis(16);
 /// Workers share a grid, and so their syncs, only if their cycles are exactly equal.
 const CYCLE_STEP: Duration = Duration::from_micros(500);
 /// The longest delay of a request or a response, and the level that reaches it. Above that level, a longer delay would

@@ -67,6 +67,8 @@ pub(crate) struct Service {
     /// The median clock, and the fullest disk of a voter. A round's requests share one time, and one lookup
     /// of these in the liveness view.
     voter_summary: Option<(Now, MedianClock, DiskFullness)>,
+    /// Whether the machine's next call only serves a get, which reads neither of those.
+    is_serving_get: bool,
     /// Set once the machine has read an undecodable row, or encoded one that the cluster version does not permit. It
     /// proposes nothing afterwards, and its shard replaces it.
     pub row_error: Option<String>,
@@ -125,6 +127,7 @@ impl Service {
             proposed_split: None,
             proposal_error: None,
             voter_summary: None,
+            is_serving_get: false,
             row_error: None,
         })
     }
@@ -163,11 +166,13 @@ impl Service {
         caller.times.record_evaluation(context.now.monotonic);
         let confirming_index =
             if confirmation == Confirmation::Complete { 0 } else { replica.get_last_index() + 1 };
+        let is_get = matches!(request, ShardRequest::Get { .. });
         let reply_id = self.callers.insert_request(PendingRequest {
             caller,
             queue_deadline,
             confirming_index,
             confirmation,
+            is_get,
         });
         let (log_index, build_reply): (_, BuildReply) = match request {
             ShardRequest::StartVerification => (Ok(replica.propose_verification()), |replica, log_index| {
@@ -191,7 +196,7 @@ impl Service {
             request => {
                 self.load.record_request(context.now.monotonic, &request, is_mutation);
                 effect_buffer.sampler.record_request(context.now.monotonic, flow, &request);
-                self.current_flow = Some(flow);
+                (self.current_flow, self.is_serving_get) = (Some(flow), is_get);
                 return self.try_call_machine(context, replica, effect_buffer, |machine, machine_context| {
                     machine.handle_request(machine_context, reply_id, request)?;
                     // The next tick may be after the timeout.
@@ -221,6 +226,7 @@ impl Service {
     ) -> StorageResult<()> {
         if let Some(pending) = reply_id.and_then(|reply_id| self.callers.find_request_mut(reply_id)) {
             pending.caller.times.record_read(context.now.monotonic);
+            self.is_serving_get = pending.is_get;
         }
         match output.downcast() {
             Ok(request) => self.split_requests.push_back(*request),
@@ -325,6 +331,21 @@ impl Service {
         Ok(())
     }
 
+    /// For a get, returns what a leader knows without its peers: the clock has no bounds, and no write has room.
+    fn summarize_voters(
+        &mut self,
+        context: &ReplicaContext,
+        replica: &Replica,
+    ) -> (Now, MedianClock, DiskFullness) {
+        if std::mem::take(&mut self.is_serving_get) {
+            return (context.now, MedianClock::new(0, u64::MAX), DiskFullness::Exhausted);
+        }
+        self.voter_summary.take_if(|(time, ..)| *time != context.now);
+        *self.voter_summary.get_or_insert_with(|| {
+            (context.now, replica.get_median_clock(context), replica.find_disk_fullness(context))
+        })
+    }
+
     /// Runs `call` and passes on the machine's effects.
     pub fn call_machine<T>(
         &mut self,
@@ -333,10 +354,7 @@ impl Service {
         effect_buffer: &mut EffectBuffer,
         call: impl FnOnce(&mut dyn StateMachine, &mut MachineContext<'_>) -> T,
     ) -> T {
-        self.voter_summary.take_if(|(time, ..)| *time != context.now);
-        let &mut (now, median_clock, disk_fullness) = self.voter_summary.get_or_insert_with(|| {
-            (context.now, replica.get_median_clock(context), replica.find_disk_fullness(context))
-        });
+        let (now, median_clock, disk_fullness) = self.summarize_voters(context, replica);
         let mut machine_context = MachineContext {
             now,
             median_clock,

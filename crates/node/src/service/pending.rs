@@ -14,6 +14,7 @@ pub(super) struct PendingRequest {
     /// shown that.
     pub confirming_index: u64,
     pub confirmation: Confirmation,
+    pub is_get: bool,
 }
 
 /// A request takes the slot that was freed last, which is usually in the processor's cache. Its ID includes the slot's

@@ -17,17 +17,21 @@ const MAX_HINT_COUNT: usize = 192;
 const SEVERE_DELAY: Duration = Duration::from_millis(200);
 
 impl Worker {
-    pub(super) fn attach_leader_hints(&mut self) {
-        let mut effects = std::mem::take(&mut self.effect_buffer.effects);
-        let mut hints = None;
+    /// Call with each view. A node has up to hundreds of peers, and many more rounds than views.
+    pub(super) fn update_congested_nodes(&mut self) {
         let view = &self.context.view;
         let congested_peers = view
             .peers
             .iter()
             .filter(|peer| peer.is_congested || peer.latest_delay > SEVERE_DELAY.max(4 * view.local_delay));
-        let congested_nodes = Vec::from_iter(
+        self.congested_nodes = Vec::from_iter(
             congested_peers.map(|peer| peer.node_id).chain(view.is_congested.then_some(self.context.node_id)),
         );
+    }
+
+    pub(super) fn attach_leader_hints(&mut self) {
+        let mut effects = std::mem::take(&mut self.effect_buffer.effects);
+        let (mut hints, congested_nodes) = (None, &self.congested_nodes);
         for (index, effect) in effects.iter_mut().enumerate() {
             let Effect::Respond { response, .. } = effect else { continue };
             if !congested_nodes.is_empty() {

@@ -29,17 +29,20 @@ impl Worker {
             || !self.context.messages.is_empty() && self.pacing.release_at.is_none()
             || release_at.is_some_and(|time| time <= self.context.now.monotonic);
         let release_at = release_at.filter(|&time| time > self.context.now.monotonic);
-        self.batching
-            .find_deadline(has_work, !self.context.log_buffer.is_empty())
+        let batching_deadline = self.batching.get_deadline(
+            self.maintenance.tick_at,
+            has_work,
+            !self.context.log_buffer.is_empty(),
+        );
+        release_at
             .into_iter()
-            .chain(release_at)
             .chain(
                 self.duties
                     .as_ref()
                     .and_then(|duties| duties.catalog.find_deadline(self.context.now.monotonic)),
             )
             .chain(self.effect_buffer.read_batch.find_deadline())
-            .fold(self.maintenance.tick_at, MonotonicTime::min)
+            .fold(batching_deadline, MonotonicTime::min)
     }
 
     pub(super) fn handle_tick(&mut self) -> StorageResult<()> {

@@ -100,7 +100,7 @@ pub struct Worker {
     standbys: Standbys,
     /// Shards that have had an input since they last advanced.
     dirty_shards: Vec<ShardId>,
-    /// Shards that have had a peer message in this round.
+    /// Shards that have had a peer message in this round, or a sync that has let their leader apply entries.
     messaged_shards: Vec<ShardId>,
     /// Shards that get the next tick. An idle shard is not among them.
     active_shards: BTreeSet<ShardId>,
@@ -113,6 +113,8 @@ pub struct Worker {
     batching: Batching,
     pacing: Pacing,
     frame_sent_at: BTreeMap<NodeId, MonotonicTime>,
+    /// As of the latest view. Each response names one.
+    congested_nodes: Vec<NodeId>,
     /// Only one worker of a node has them.
     duties: Option<Box<NodeDuties>>,
     control: ControlLink,
@@ -169,6 +171,7 @@ impl Worker {
             unsynced_shards: BTreeSet::new(),
             early_votes: VecDeque::new(),
             frame_sent_at: BTreeMap::new(),
+            congested_nodes: Vec::new(),
             control: ControlLink::default(),
             version_change: Default::default(),
         };
@@ -211,10 +214,9 @@ impl Worker {
         (self.context.now, self.effect_buffer.now) = (now, now.monotonic);
         self.release_held_frames()?;
         self.serve_queued_requests()?;
-        let is_tick_due = now.monotonic >= self.maintenance.tick_at;
-        if self.batching.take_frame_slot(now.monotonic) || is_tick_due {
+        if self.batching.take_frame_slot(now.monotonic) {
             self.advance_shards()?;
-            if is_tick_due {
+            if self.batching.is_tick_due(now.monotonic, self.maintenance.tick_at) {
                 self.handle_tick()?;
                 self.expire_relayed_requests();
                 self.tick_links();
@@ -228,6 +230,11 @@ impl Worker {
             self.send_due_frames();
         } else {
             self.apply_messaged_shards()?;
+            if !self.context.messages.is_empty()
+                && self.batching.take_response_slot(now.monotonic, !self.context.log_buffer.is_empty())
+            {
+                self.send_due_frames();
+            }
         }
         self.messaged_shards.clear();
         if !self.context.log_buffer.is_empty() && self.batching.take_log_slot(now.monotonic) {
@@ -267,6 +274,7 @@ impl Worker {
     fn handle_view(&mut self, view: Arc<LivenessView>) {
         let has_changed = view.generation != self.context.view.generation && view.is_started;
         let previous_view = std::mem::replace(&mut self.context.view, view);
+        self.update_congested_nodes();
         if has_changed {
             view_changes::log_view_changes(&previous_view, &self.context.view, self.context.now.monotonic);
             self.update_all_shards(Replica::handle_liveness_change);
@@ -282,12 +290,19 @@ impl Worker {
         self.update_protection(|protection, worker| protection.handle_log_synced(worker, number));
         self.standbys.handle_log_synced(&mut self.context, number);
         for shard_id in std::mem::take(&mut self.unsynced_shards) {
-            let is_unsynced = self.update_shard(shard_id, |shard, context, _| {
+            let states = self.update_shard(shard_id, |shard, context, _| {
                 shard.replica.handle_log_synced(context, number);
-                shard.replica.has_unsynced_writes()
+                (
+                    shard.replica.has_unsynced_writes(),
+                    shard.is_leader() && shard.replica.has_unapplied_commits(),
+                )
             });
+            let Some((is_unsynced, has_commits)) = states else { continue };
+            if has_commits {
+                self.messaged_shards.push(shard_id);
+            }
             // The next sync may be reported before the shard advances.
-            if is_unsynced == Some(true) {
+            if is_unsynced {
                 self.unsynced_shards.insert(shard_id);
             }
         }

@@ -99,3 +99,28 @@ fn space_frames_only_on_a_congested_path_and_only_while_it_is_congested() {
     assert!((20..=35).contains(&congested_count), "{counts:?}");
     cluster.assert_recovery();
 }
+
+#[test]
+fn answer_within_one_cycle_and_one_log_interval_at_full_load() {
+    let (mut cluster, [leader, follower, lost]) = Cluster::start();
+    cluster[lost].power_off();
+    for node_id in [leader, follower] {
+        cluster[node_id].conditions.worker_loads = vec![1.0];
+    }
+    cluster.run_for(3 * SECOND);
+    let (start, mut pending_requests, mut max_latency) = (cluster.time, Vec::new(), MILLISECOND);
+    for index in 0..500 {
+        let get = cluster.build_get(SHARD, "absent");
+        pending_requests.push((cluster.submit_request(leader, SHARD, get), cluster.time));
+        pending_requests.push((cluster.submit_put(leader, SHARD, &format!("{index}"), 1), cluster.time));
+        cluster.run_step();
+        max_latency = max_latency.max(cluster.time - pending_requests[0].1);
+        pending_requests.retain(|&(request_id, _)| !cluster.has_response(request_id));
+    }
+    // A cycle of 16 ms, a third of another, a sync and the round trip.
+    assert!(max_latency <= 26 * MILLISECOND, "max_latency={max_latency:?}");
+    let appends = cluster.list_packets(start, |header| {
+        (header.to, header.shard_id, header.kind) == (follower, Some(SHARD), Kind::Append)
+    });
+    assert!((30..=32).contains(&appends.len()), "the leader sent {} appends in 500 ms", appends.len());
+}

@@ -132,6 +132,10 @@ impl Replica {
         self.raft.get_log_end()
     }
 
+    pub fn has_unapplied_commits(&self) -> bool {
+        self.applied.entry.index < self.raft.get_commit_index()
+    }
+
     pub fn get_last_index(&self) -> u64 {
         self.raft.get_last_index()
     }
