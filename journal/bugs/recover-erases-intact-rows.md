@@ -10,4 +10,4 @@ The command also waits until the damage has lasted for 20 s, in which the node r
 
 **Test.** `list_only_current_rows_in_span_of_damaged_block` covers the engine. The two callers were checked only on real processes.
 
-**Cost.** A damaged survivor's shard serves 20 s later. Its worker reads and rewrites up to 32 MiB, and erases the rest of a larger range. A read error that lasts longer than 20 s still costs the block's rows.
+**Cost.** A damaged survivor's shard serves 20 s later. Its worker reads and rewrites up to 32 MiB, and erases the rest of a larger range. A read error that lasted longer than 20 s [still cost the block's rows](recover-erases-unreadable-rows.md).

@@ -10,4 +10,4 @@ The review wrote the nodes' lists of panics itself, because no known input makes
 **Tests.** `count_no_quarantined_replica_toward_quorum`, `apply_every_entry_of_quarantined_survivor`.
 
 **Limits.** Like any recovery, this one omits unconfirmed entries: with the voters killed right after a batch, it left about 95 of 300 acknowledged puts in `superseded/`, and none with `--include-unconfirmed`.
-The survivor stops at an entry that it cannot apply. Only its log shows that, and the command still prints the planned index.
+The survivor [stops at an entry that it cannot apply](recover-reports-unapplied-entries.md).

@@ -58,6 +58,16 @@ pub struct ReplicaInspection {
     /// Whether the replica has left Raft until its process restarts.
     #[serde(default, with = "codec::tagged_only")]
     pub is_quarantined: bool,
+    /// The term and the index of the entry before the first one that the replica cannot apply, if it has such an entry.
+    #[serde(default, with = "codec::tagged_only")]
+    pub last_applicable_entry: Option<(u64, u64)>,
+}
+
+impl ReplicaInspection {
+    /// Returns the term and the index of the last entry that a recovery from this replica can keep.
+    pub fn get_recoverable_entry(&self) -> (u64, u64) {
+        self.last_applicable_entry.unwrap_or(self.last_entry)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,8 +97,8 @@ pub struct RecoveryOrder {
     /// The order is refused unless the replica still has this ID and this last entry.
     pub replica_id: u64,
     pub last_entry: (u64, u64),
-    /// The last entry to apply, between the replica's commit index and `last_entry`. The lost quorum may have reported
-    /// the writes of an entry without a known commit either as committed or as not committed.
+    /// The last entry to apply, from the replica's commit index on, and at most [`ReplicaInspection::get_recoverable_entry`].
+    /// The lost quorum may have reported the writes of an entry without a known commit either as committed or as not committed.
     pub last_index: u64,
     /// That of the node's latest [`crate::RecoveryFence`] for the shard and for each recovered child.
     pub epoch: RecoveryEpoch,

@@ -32,7 +32,7 @@ const SERVICE_TIMEOUT: Duration = Duration::from_secs(60);
 const RECONCILIATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node that is taken for silent may have the most advanced log.
 const MIN_CALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// A read error can pass, and the survivor reads its damaged blocks again every few seconds. Erasing them is irreversible.
+/// A read error can pass, and the survivor reads its damaged blocks again every few seconds.
 const MIN_DAMAGE_DURATION: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_SHARD_COUNT: usize = 8;
@@ -40,7 +40,7 @@ const MAX_CONCURRENT_SHARD_COUNT: usize = 8;
 #[derive(Clone, clap::Args)]
 #[command(group = clap::ArgGroup::new("mode").required(true))]
 pub struct RecoverArguments {
-    /// Recover only these shards, and restart each empty if no node has its rows; 0 is the controller [default: every shard without a leader]
+    /// Recover only these shards. Restart each empty if no node has its rows, and erase the rows that an earlier command has reported as damaged; 0 is the controller [default: every shard without a leader]
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     shard: Vec<u64>,
     /// Print what would be done and what may be lost, and change nothing
@@ -81,9 +81,6 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
         prepare_recovery(session, arguments, &mut inventory_file).await?;
     let has_earlier_recovery = !recovered_shards.is_empty();
     let mut reports = execute_decisions(session, decisions, arguments.dry_run).await;
-    if let Err(error) = recover_damaged_shards(session, arguments, &mut inventory_file, &mut reports).await {
-        print_notice(format_args!("The damaged rows were not erased ({error:#})."));
-    }
     // The controller and the object shards wait for each other.
     let timeout = if arguments.dry_run { Duration::ZERO } else { RECONCILIATION_TIMEOUT };
     let finish_report = async |report: &mut ShardReport| {
@@ -237,7 +234,7 @@ async fn prepare_recovery(
         if let Ok(RecoveryDecision::Recover(plan)) = decision
             && plan.order.shard_id != ShardId::CONTROLLER
         {
-            plan.order.last_index = plan.order.last_entry.1;
+            plan.order.last_index = plan.max_last_index;
         }
     }
     for (_, decision) in &mut decisions {
@@ -290,29 +287,6 @@ async fn execute_decisions(
         ShardReport::new(shard_id, outcome.unwrap_or_else(|error| Outcome::Failed { error }))
     };
     stream::iter(decisions).map(finish_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await
-}
-
-/// Recovers the object shards with [`Outcome::Damaged`] once more, which erases their damaged rows.
-async fn recover_damaged_shards(
-    session: &Session,
-    arguments: &RecoverArguments,
-    inventory_file: &mut LockedInventory,
-    reports: &mut [ShardReport],
-) -> Result<()> {
-    let damaged = reports.iter().filter(|report| matches!(report.outcome, Outcome::Damaged(_)));
-    let shard_ids =
-        Vec::from_iter(damaged.map(|report| report.shard_id.0).filter(|&id| id != ShardId::CONTROLLER.0));
-    if shard_ids.is_empty() {
-        return Ok(());
-    }
-    let arguments = RecoverArguments { shard: shard_ids, ..arguments.clone() };
-    let decisions = prepare_recovery(session, &arguments, inventory_file).await?.decisions;
-    for second in execute_decisions(session, decisions, false).await {
-        if let Some(report) = reports.iter_mut().find(|report| report.shard_id == second.shard_id) {
-            report.merge_second_outcome(second.outcome);
-        }
-    }
-    Ok(())
 }
 
 async fn execute_decision(

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde::Serialize;
-use zonemeta_client::recovery::RecoveryPlan;
+use zonemeta_client::recovery::{RecoveryPlan, describe_damage_remedy};
 use zonemeta_protocol::{NodeId, Position, PositionRange, ShardId};
 use zonemeta_server::POSITION_FAMILIES;
 
@@ -20,7 +20,7 @@ const CONTROLLER_LOSS: &str = "\
 May be lost in the controller: node registrations, operator settings and garbage holds after the stated log index,
 and the bucket creations, updates and deletions that no node had copied. Repeat them before writes resume, above all
 one that turned versioning on, and see `zonemeta admin holds list`. The objects of a lost bucket become unreachable.
-Named credentials are as the inventory or the survivor has them. Repeat any change that was made without the inventory.
+Named credentials are as the inventory or the survivor has them. Repeat any change that the inventory lacks.
 The recovery pauses every lifecycle rule, because its removal may be lost.";
 
 #[derive(Clone, Serialize)]
@@ -124,7 +124,9 @@ impl Plan {
         match self.unconfirmed_entry_count {
             0 => source,
             count => {
-                format!("{source}, and without {count} unconfirmed entries, which node {survivor} keeps")
+                format!(
+                    "{source}, and without {count} unconfirmed or inapplicable entries, which node {survivor} keeps"
+                )
             }
         }
     }
@@ -137,20 +139,6 @@ impl ShardReport {
 
     pub fn is_failure(&self) -> bool {
         matches!(self.outcome, Outcome::NoSurvivor | Outcome::Damaged(_) | Outcome::Failed { .. })
-    }
-
-    /// Takes the result of the recovery that follows [`Outcome::Damaged`]. The first one has decided what else is lost.
-    pub fn merge_second_outcome(&mut self, mut outcome: Outcome) {
-        if let Outcome::Damaged(first) = &self.outcome
-            && let Outcome::Copying(plan) | Outcome::Damaged(plan) | Outcome::Reconciling(plan) = &mut outcome
-        {
-            *plan = Plan {
-                erased_ranges: plan.erased_ranges.clone(),
-                voters: plan.voters.clone(),
-                ..first.clone()
-            };
-            self.outcome = outcome;
-        }
     }
 
     pub fn is_executed(&self) -> bool {
@@ -204,9 +192,9 @@ impl ShardReport {
             Outcome::Damaged(plan) => {
                 let remedy = match self.shard_id {
                     ShardId::CONTROLLER => {
-                        "the controller needs every row, so restore a backup into a new cluster"
+                        "the controller needs every row, so restore a backup into a new cluster".to_owned()
                     }
-                    _ => "repeat the command to erase them",
+                    _ => describe_damage_remedy(self.shard_id),
                 };
                 format!("blocked by damaged rows after its restart {}; {remedy}", plan.format_source())
             }

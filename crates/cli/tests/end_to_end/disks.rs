@@ -169,6 +169,37 @@ fn abandon_unreadable_disk_only_after_it_has_repaired_two_damaged_voters() {
 }
 
 #[test]
+fn recover_every_row_after_a_read_error_that_outlasts_the_commands() {
+    let mut cluster = start_small_nodes();
+    let client = cluster.connect_http(0);
+    client.call_operation("create_bucket", json!({ "bucket": "photos", "stripe_count": 1 })).expect_success();
+    for index in 0..400 {
+        client.put_object("photos", &format!("key-{index}"), generate_content()).expect_version();
+    }
+    cluster.wait_until_replicated();
+    let data_directory = cluster.nodes[0].data_dir.clone();
+    (0..3).for_each(|index| cluster.kill_node(index));
+    let path = find_first_large_table(&data_directory).unwrap();
+    // A merge may unlink the table, but the node keeps reading this inode.
+    let link = cluster.get_directory().join("damaged.table");
+    fs::hard_link(path, &link).unwrap();
+    flip_bit(&link, |length| length / 2);
+    (1..3).for_each(|index| fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap());
+    (0..3).for_each(|index| cluster.restart_node(index));
+    let run_recovery = || cluster.run_cli(&["admin", "recover", "--accept-data-loss"]);
+    for expected in ["blocked by damaged rows", "cannot read some rows"] {
+        wait_until(|| {
+            let output = run_recovery();
+            assert_ne!(output.exit_code, Some(0), "{output:?}");
+            if output.stdout.contains(expected) { Ok(()) } else { Err(format!("{output:?}")) }
+        });
+    }
+    flip_bit(&link, |length| length / 2);
+    cluster.wait_until_replicated();
+    assert_eq!(cluster.connect_http(1).list_all("photos", json!({})).0.len(), 400);
+}
+
+#[test]
 fn keep_accepting_writes_after_a_batch_delete_of_large_records() {
     let cluster = start_small_nodes();
     let client = cluster.connect_http(0);

@@ -67,19 +67,22 @@ impl NodeInspections {
         }
     }
 
-    /// Returns the complete replica with the most advanced log, and among those an intact one.
+    /// Returns the complete replica with the most advanced log that it can apply, and among those an intact one.
     pub fn find_survivor(&self) -> Option<(NodeId, &ReplicaInspection)> {
         self.iter_complete_replicas().max_by_key(|(_, replica)| {
-            (replica.last_entry, replica.damaged_spans.is_empty(), !replica.is_quarantined)
+            (replica.get_recoverable_entry(), replica.damaged_spans.is_empty(), !replica.is_quarantined)
         })
     }
 
-    /// Returns the last entry of `survivor` that is known to be committed. A log that ends in the same term is a prefix of its.
+    /// Returns the last entry of `survivor` that is known to be committed, and that it can apply. Of two logs that end in the
+    /// same term, one is a prefix of the other.
     pub fn find_commit_index(&self, survivor: &ReplicaInspection) -> u64 {
         let prefixes = self
             .iter_complete_replicas()
             .filter(|(_, replica)| replica.last_entry.0 == survivor.last_entry.0);
-        prefixes.map(|(_, replica)| replica.commit_index).fold(survivor.commit_index, u64::max)
+        let commit_index =
+            prefixes.map(|(_, replica)| replica.commit_index).fold(survivor.commit_index, u64::max);
+        commit_index.min(survivor.get_recoverable_entry().1)
     }
 
     /// Returns one node of each zone but the survivor's: the shard's own if it is reachable, else any that is
@@ -154,6 +157,16 @@ mod tests {
     ) -> NodeInspections {
         update(inspections.0.get_mut(&NodeId(2)).unwrap());
         inspections
+    }
+
+    #[test]
+    fn prefer_survivor_that_can_apply_more_entries() {
+        let inspections = update_second_node(build_inspections(&[(1, Some(5)), (2, Some(9))]), |node| {
+            let replica = node.replica.as_mut().unwrap();
+            (replica.commit_index, replica.last_applicable_entry) = (8, Some((2, 3)));
+        });
+        let (node_id, survivor) = inspections.find_survivor().unwrap();
+        assert_eq!((node_id, inspections.find_commit_index(survivor)), (NodeId(1), 5));
     }
 
     #[test]

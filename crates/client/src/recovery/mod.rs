@@ -36,6 +36,8 @@ pub struct RecoveryPlan {
     /// Those of the shard and of its recovered children.
     pub ranges: Vec<PositionRange>,
     pub order: RecoveryOrder,
+    /// The highest [`RecoveryOrder::last_index`] that `survivor` can apply.
+    pub max_last_index: u64,
     /// The entries of the catalog that do not fit in `order`.
     staged_pages: Vec<Vec<CatalogEntry>>,
     /// See [`RecoveryPlan::restore_credentials`].
@@ -281,8 +283,8 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         self.served_shards.contains(&(shard.id, shard.get_era())) && !self.fences.is_stopped(shard)
     }
 
-    /// Plans `shard_ids`, each of which restarts without rows if no node has any. An empty list stands for every shard
-    /// without a leader.
+    /// Plans `shard_ids`, each of which restarts without rows if no node has any, and erases the damaged rows that block
+    /// an earlier recovery. An empty list stands for every shard without a leader, and plans neither.
     pub async fn plan_shards(&self, shard_ids: &[ShardId]) -> Vec<ShardDecision> {
         if !shard_ids.is_empty() {
             let plan_named_shard = async |shard_id| match self.plan_shard(shard_id).await {
@@ -294,7 +296,17 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             return decisions.buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
         }
         let shards = stream::iter(self.map.iter_groups().filter(|shard| !self.is_served(shard)));
-        let decisions = shards.map(async |shard| (shard.id, self.plan_shard(shard.id).await));
+        let decisions = shards.map(async |shard| match self.plan_shard(shard.id).await {
+            Ok(RecoveryDecision::Recover(plan)) if !plan.order.erased_spans.is_empty() => {
+                let message = format!(
+                    "node {} cannot read some rows of the only copy; {}",
+                    plan.survivor,
+                    describe_damage_remedy(shard.id)
+                );
+                (shard.id, Err(message))
+            }
+            decision => (shard.id, decision),
+        });
         decisions.buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await
     }
 
@@ -321,6 +333,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             ));
         }
         let mut plan = self.build_plan(&inspections, survivor, mapped)?;
+        plan.max_last_index = replica.get_recoverable_entry().1;
         let order = &mut plan.order;
         if shard_id == ShardId::CONTROLLER {
             let mut pages =
@@ -448,6 +461,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             survivor,
             start,
             order,
+            max_last_index: 0,
             ranges: Vec::from_iter((mapped.id != ShardId::CONTROLLER).then(|| mapped.range.clone())),
             staged_pages: Vec::new(),
             credentials: Vec::new(),
@@ -479,6 +493,14 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         let answers = future::try_join_all(self.node_ids.iter().map(inspect_node)).await?;
         Ok(NodeInspections(answers.into_iter().flatten().collect()))
     }
+}
+
+/// For an object shard whose recovery is blocked by damaged rows.
+pub fn describe_damage_remedy(shard_id: ShardId) -> String {
+    format!(
+        "the shard serves once the disk reads them again. To erase them for good, repeat the command with --shard {shard_id}, \
+         whose --dry-run prints their ranges"
+    )
 }
 
 /// A running node without an answer may hold a voter, or the most advanced log.
@@ -585,6 +607,45 @@ mod tests {
         assert_eq!(plan_missed_splits(&replicas, 1), [(2, false), (3, false), (4, false), (5, true)]);
         assert_eq!(plan_missed_splits(&replicas, 2), [(3, false), (4, true)]);
         assert_eq!(plan_missed_splits(&replicas, 3), []);
+    }
+
+    #[test]
+    fn erase_damaged_rows_only_in_a_named_shard() {
+        let (descriptor, damaged_spans) = (build_descriptor(1, 1, None), vec![(vec![2], vec![3])]);
+        let build_node = |id: u16| NodeInfo { id: NodeId(id), zone: id.to_string(), address: String::new() };
+        let map = ClusterMap {
+            nodes: [1, 2, 3].map(build_node).into(),
+            shards: vec![descriptor.clone()],
+            ..Default::default()
+        };
+        let call_node = async |node_id: NodeId, body| {
+            Ok(match body {
+                RequestBody::GetRecoveryState => Reply::RecoveryState(Box::default()),
+                RequestBody::GetMap { .. } => Reply::Map(map.clone().into()),
+                RequestBody::InspectReplica { shard_id } => {
+                    let replica = (node_id.0 == 1 && shard_id == descriptor.id).then(|| ReplicaInspection {
+                        descriptor: descriptor.clone(),
+                        is_complete: true,
+                        damaged_spans: damaged_spans.clone(),
+                        is_blocked_by_damage: true,
+                        ..Default::default()
+                    });
+                    Reply::Inspection(NodeInspection { replica, ..Default::default() }.into())
+                }
+                _ => Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers: Box::default() },
+            })
+        };
+        let planner = RecoveryPlanner::inspect_cluster(call_node, [1, 2, 3].map(NodeId).into());
+        let planner = planner.now_or_never().unwrap().unwrap();
+        let plan_shard = |shard_ids: &[ShardId]| {
+            let decisions = planner.plan_shards(shard_ids).now_or_never().unwrap();
+            decisions.into_iter().find(|&(id, _)| id == descriptor.id).unwrap().1
+        };
+        assert!(plan_shard(&[]).is_err_and(|message| message.contains("--shard 1")));
+        let Ok(RecoveryDecision::Recover(plan)) = plan_shard(&[descriptor.id]) else {
+            panic!("expected a plan")
+        };
+        assert_eq!(plan.order.erased_spans, damaged_spans);
     }
 
     #[test]

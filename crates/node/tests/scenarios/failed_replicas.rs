@@ -9,6 +9,7 @@ use zonemeta_replication::ReplicaId;
 use zonemeta_storage::{Engine, WriteBatchBuilder};
 
 use crate::harness::*;
+use crate::recovery_fences::execute_recovery;
 
 const OTHER_SHARD: ShardId = ShardId(2);
 
@@ -112,16 +113,7 @@ fn quarantine_follower_of_two_leaders_in_one_term() {
 #[test]
 fn quarantine_replica_with_undecodable_entry_at_each_start() {
     let (mut cluster, [leader, follower, _]) = Cluster::start();
-    cluster.put_value(SHARD, "key", 0);
-    cluster.run_for(SECOND);
-    let rule = cluster
-        .network
-        .hold_packets(move |header| header.is_message(SHARD, Kind::Append) && header.to == follower);
-    let request_id = cluster.submit_put(leader, SHARD, "key", 1);
-    cluster.wait_for_commit(request_id);
-    let packet = cluster.network.get_packets(rule)[0].clone();
-    deliver_modified_packet(&mut cluster, &packet, |frame| frame.entries[0].2 = vec![0x7f]);
-    cluster.network.remove_rule(rule);
+    commit_undecodable_entry(&mut cluster, leader, follower);
     cluster.put_value(SHARD, "key", 1);
     cluster.run_for(SECOND);
     assert_eq!(count_failed_replicas(&cluster, &[follower]), 1);
@@ -130,6 +122,37 @@ fn quarantine_replica_with_undecodable_entry_at_each_start() {
     cluster.put_value(SHARD, "key", 1);
     cluster.run_for(SECOND);
     assert_quarantine(&mut cluster, follower);
+}
+
+/// Puts 0 and then 1. Only `follower` has an undecodable copy of the second entry. Returns the index before that entry.
+fn commit_undecodable_entry(cluster: &mut Cluster, leader: NodeId, follower: NodeId) -> u64 {
+    cluster.put_value(SHARD, "key", 0);
+    cluster.run_for(SECOND);
+    let rule = cluster
+        .network
+        .hold_packets(move |header| header.is_message(SHARD, Kind::Append) && header.to == follower);
+    let request_id = cluster.submit_put(leader, SHARD, "key", 1);
+    cluster.wait_for_commit(request_id);
+    let (packet, mut previous_index) = (cluster.network.get_packets(rule)[0].clone(), 0);
+    deliver_modified_packet(cluster, &packet, |frame| {
+        frame.entries[0].2 = vec![0x7f];
+        previous_index = frame.index;
+    });
+    cluster.network.remove_rule(rule);
+    previous_index
+}
+
+#[test]
+fn plan_no_entry_that_the_survivor_cannot_apply() {
+    let (mut cluster, [leader, follower, other]) = Cluster::start();
+    let previous_index = commit_undecodable_entry(&mut cluster, leader, follower);
+    cluster.put_value(SHARD, "key", 2);
+    cluster.run_for(SECOND);
+    [leader, other].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    let plan = execute_recovery(&mut cluster, &[], &[]).unwrap();
+    assert_eq!((plan.order.last_index, plan.max_last_index), (previous_index, previous_index));
+    cluster.wait_for_reconciliation(SHARD, cluster.build_get(SHARD, "key"));
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(0));
 }
 
 #[test]

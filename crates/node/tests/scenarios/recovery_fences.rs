@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::task::{Context, Poll, Waker};
 
-use zonemeta_client::recovery::{RecoveryDecision, RecoveryInventory, RecoveryPlanner};
+use zonemeta_client::recovery::{RecoveryDecision, RecoveryInventory, RecoveryPlan, RecoveryPlanner};
 use zonemeta_node::{SUPERSEDED_DIRECTORY_NAME, read_superseded_file};
 use zonemeta_protocol::{
     ERA_SHIFT, Error, NodeId, RecoveryEpoch, RecoveryFence, Rejection, Reply, RequestBody, ShardDescriptor,
@@ -15,12 +15,12 @@ use zonemeta_storage::{FileSystem, RowChange};
 use crate::harness::*;
 use crate::quorum_recovery::{build_fence, call_until_accepted, put_version, store_fence};
 
-/// Runs `admin recover --shard` from a host that does not reach `silent_ids`.
-fn run_recovery(
+/// Runs `admin recover --shard` from a host that does not reach `silent_ids`. Returns the executed plan.
+pub fn execute_recovery(
     cluster: &mut Cluster,
     silent_ids: &[NodeId],
     destroyed_ids: &[NodeId],
-) -> Result<(), String> {
+) -> Result<Box<RecoveryPlan>, String> {
     cluster.run_for(3 * SECOND);
     let retired_ids = destroyed_ids.iter().copied().collect();
     let inventory = RecoveryInventory {
@@ -44,10 +44,18 @@ fn run_recovery(
         for body in plan.build_requests() {
             call_node(plan.survivor, body).await.map_err(|error| error.message)?;
         }
-        Ok(())
+        Ok(plan)
     });
     let Poll::Ready(result) = procedure.poll(&mut Context::from_waker(Waker::noop())) else { unreachable!() };
     result
+}
+
+fn run_recovery(
+    cluster: &mut Cluster,
+    silent_ids: &[NodeId],
+    destroyed_ids: &[NodeId],
+) -> Result<(), String> {
+    execute_recovery(cluster, silent_ids, destroyed_ids).map(drop)
 }
 
 #[track_caller]

@@ -13,6 +13,7 @@ use super::Replica;
 use crate::command::Command;
 use crate::consensus::LogEntry;
 use crate::log_record::EntryId;
+use crate::membership::Membership;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::{ReplicaContext, ReplicaId};
 
@@ -111,12 +112,35 @@ impl Replica {
 
     /// Returns the command in the data of the next committed entry, or why it cannot be applied.
     pub(super) fn decode_applicable_command<'a>(&self, data: &'a [u8]) -> Result<Command<'a>, String> {
-        let membership = &self.header.membership;
-        match codec::decode(data).map_err(|error| error.to_string())? {
-            Command::ChangeMembership(change) if !membership.is_applicable(change) => {
-                Err(format!("{change:?} does not apply to {membership:?}"))
-            }
-            command => Ok(command),
+        decode_command(&self.header.membership, data)
+    }
+
+    /// See [`zonemeta_protocol::ReplicaInspection::last_applicable_entry`].
+    pub(super) fn find_last_applicable_entry(&self) -> Option<(u64, u64)> {
+        let EntryId { mut term, index: applied_index } = self.applied.entry;
+        if !self.data.is_complete() || applied_index < self.raft.get_log_base().index {
+            return None;
         }
+        let mut membership = self.header.membership.clone();
+        for (entry, previous_index) in
+            self.raft.list_entries_after(applied_index, None).iter().zip(applied_index..)
+        {
+            match (!entry.data.is_empty()).then(|| decode_command(&membership, &entry.data)) {
+                Some(Err(_)) => return Some((term, previous_index)),
+                Some(Ok(Command::ChangeMembership(change))) => membership.apply_change(change),
+                _ => {}
+            }
+            term = entry.term;
+        }
+        None
+    }
+}
+
+fn decode_command<'a>(membership: &Membership, data: &'a [u8]) -> Result<Command<'a>, String> {
+    match codec::decode(data).map_err(|error| error.to_string())? {
+        Command::ChangeMembership(change) if !membership.is_applicable(change) => {
+            Err(format!("{change:?} does not apply to {membership:?}"))
+        }
+        command => Ok(command),
     }
 }

@@ -80,7 +80,8 @@ impl Replica {
                 order.last_entry, local.last_entry
             ));
         }
-        validate_range("last_index", order.last_index, local.commit_index, local.last_entry.1)
+        let (_, max_index) = self.find_last_applicable_entry().unwrap_or(local.last_entry);
+        validate_range("last_index", order.last_index, local.commit_index.min(max_index), max_index)
             .map_err(|error| error.message)?;
         Self::check_fence(context, &self.header.descriptor, order.epoch)?;
         for split in order.missed_splits.iter().filter(|split| split.is_recovered) {

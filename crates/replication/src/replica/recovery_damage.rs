@@ -48,7 +48,13 @@ impl Replica {
         damaged_spans.truncate(MAX_REPORTED_SPAN_COUNT);
         let is_scanned = self.verification.is_some_and(|digest| digest.damaged_range_count > 0);
         let is_blocked_by_damage = self.is_only_copy() && is_scanned && !damaged_spans.is_empty();
-        ReplicaInspection { damaged_spans, is_blocked_by_damage, ..self.inspect_replica(context) }
+        let last_applicable_entry = self.find_last_applicable_entry();
+        ReplicaInspection {
+            damaged_spans,
+            is_blocked_by_damage,
+            last_applicable_entry,
+            ..self.inspect_replica(context)
+        }
     }
 
     /// Keeps the rows of the erased spans that a lookup can still read. `order` is untrusted input.
