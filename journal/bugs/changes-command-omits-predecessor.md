@@ -8,6 +8,7 @@
 
 **Cost.** The catalog does not record whether a purged bucket had a feed, so that error also follows one that had none.
 
-**Open.** A credential that is limited to some buckets cannot read the entry, and gets the newest bucket only.
+**Limited credentials.** They cannot read the catalog entry, so they first got only the newest bucket, with exit status 0. The selection has moved from the command into an [operation](../../crates/client/src/tasks/feed_partitions.rs),
+which the node runs with the credential's binding. It returns no bucket of another tenant, and reports a purged one only if the credential had it. A new field of `list_partitions` was rejected, because a server of 0.4.0 would drop it silently.
 
-**Test.** `print_the_changes_of_every_bucket_of_a_name_in_order`.
+**Tests.** `print_the_changes_of_every_bucket_of_a_name_in_order` and `print_the_changes_of_every_granted_bucket_of_a_name`.

@@ -1,18 +1,13 @@
 //! `zonemeta changes`.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use zonemeta_client::Options;
-use zonemeta_protocol::{
-    Change, Error, ErrorCode, Output, Partition, PartitionBucket, ReadChanges, Timestamp,
-};
+use zonemeta_protocol::{Change, Error, ErrorCode, Operation, Output, ReadChanges, Timestamp};
 
-use crate::catalog::fetch_entry;
 use crate::output::{escape_value, print_notice};
 use crate::session::Session;
 
 const FOLLOW_WAIT_MS: u32 = 10_000;
-/// No change of a bucket is dated this long after the creation of its successor, unless two zones' clocks were wrong.
-const MAX_CLOCK_OFFSET_MS: u64 = 10_000;
 
 #[derive(clap::Args)]
 pub struct ChangesArguments {
@@ -38,19 +33,12 @@ pub async fn print_changes(session: &Session, arguments: ChangesArguments) -> Re
     let convert_time = |time: jiff::Timestamp| Timestamp(time.as_millisecond().max(0) as u64);
     let (start_time, wait_ms) = (start_time.map(convert_time), if follow { FOLLOW_WAIT_MS } else { 0 });
     let mut request = ReadChanges { cursor, start_time, wait_ms, ..ReadChanges::default() };
-    request.partition = match partition {
-        Some(partition) => partition,
-        None => match session.client.list_partitions(bucket.as_deref(), 1).await {
-            // `no_such_bucket` would mean that no change follows the cursor.
-            Err(error) if error.code == ErrorCode::NoSuchBucket && request.cursor.is_some() => {
-                let message = format!("{}, and no change after the cursor is retained", error.message);
-                return Err(Error::new(ErrorCode::CursorExpired, message).into());
-            }
-            result => result?.swap_remove(0),
-        },
+    let mut predecessor_partitions = match (partition, bucket) {
+        (Some(partition), _) => vec![partition],
+        (None, Some(bucket)) => list_feed_partitions(session, bucket, &request).await?,
+        (None, None) => session.client.list_partitions(None, 1).await?,
     };
-    let predecessor_partitions =
-        if bucket.is_some() { list_predecessor_partitions(session, &request).await? } else { Vec::new() };
+    request.partition = predecessor_partitions.pop().context("the listing has no partition")?;
     for partition in predecessor_partitions {
         let predecessor_request = ReadChanges { partition, ..request.clone() };
         if let Some(cursor) = &request.cursor {
@@ -75,34 +63,23 @@ fn has_error_code(error: &anyhow::Error, codes: &[ErrorCode]) -> bool {
     error.downcast_ref::<Error>().is_some_and(|error| codes.contains(&error.code))
 }
 
-/// Returns a partition for each earlier bucket of the name that can have changes for `request`, oldest first.
-async fn list_predecessor_partitions(session: &Session, request: &ReadChanges) -> Result<Vec<String>> {
-    let Some(PartitionBucket { name, layout }) = Partition::decode(&request.partition)?.bucket else {
-        return Ok(Vec::new());
-    };
+async fn list_feed_partitions(
+    session: &Session,
+    bucket: String,
+    request: &ReadChanges,
+) -> Result<Vec<String>> {
     let options = session.timeout.map_or_else(Options::default, Options::with_timeout);
-    let entry = match fetch_entry(&session.client, options, name.clone()).await {
-        // A credential that is limited to some buckets cannot read the catalog.
-        Err(error) if has_error_code(&error, &[ErrorCode::PermissionDenied]) => return Ok(Vec::new()),
-        result => result?,
-    };
-    let buckets = entry.deleted.iter().chain(&entry.current);
-    let buckets = Vec::from_iter(buckets.filter(|bucket| bucket.layout.bucket_id <= layout.bucket_id));
-    let purged_end = Timestamp(entry.purged.horizon_ms);
-    let purged_end = buckets.last().map_or(purged_end, |newest| purged_end.min(newest.created_at));
-    if let Some(start_time) =
-        request.start_time.filter(|&time| time < purged_end && entry.purged.max_version > 0)
-    {
-        let message = format!(
-            "--start-time is {start_time}, and the changes of a deleted bucket {name:?} before {purged_end} are gone; \
-             omit it to start at the oldest retained change"
-        );
-        return Err(Error::new(ErrorCode::CursorExpired, message).into());
+    let operation = Operation::ListFeedPartitions { bucket, start_time: request.start_time };
+    match session.client.execute(operation, options).await {
+        Ok(Output::Partitions(partitions)) => Ok(partitions),
+        Ok(output) => unreachable!("ListFeedPartitions returned {output:?}"),
+        // `no_such_bucket` would mean that no change follows the cursor.
+        Err(error) if error.code == ErrorCode::NoSuchBucket && request.cursor.is_some() => {
+            let message = format!("{}, and no change after the cursor is retained", error.message);
+            Err(Error::new(ErrorCode::CursorExpired, message).into())
+        }
+        Err(error) => Err(error.into()),
     }
-    let start_ms = request.start_time.unwrap_or_default().0;
-    let pairs = buckets.windows(2).filter(|pair| start_ms < pair[1].created_at.0 + MAX_CLOCK_OFFSET_MS);
-    let buckets = pairs.map(|pair| PartitionBucket { name: name.clone(), layout: pair[0].layout });
-    Ok(buckets.map(|bucket| Partition::new(Some(bucket)).encode()).collect())
 }
 
 async fn print_partition(session: &Session, request: ReadChanges, follow: bool) -> Result<()> {

@@ -205,6 +205,7 @@ impl Operation {
             | ListParts(_)
             | ListGarbage(_)
             | ListPartitions { .. }
+            | ListFeedPartitions { .. }
             | GetBucket { .. }
             | GetUsage { .. }
             | LocateKey { .. } => self.get_target().get_bucket().map(Scope::Bucket),

@@ -95,6 +95,12 @@ impl Context<'_> {
         self.progress.binding.as_ref().is_none_or(|binding| binding.contains_id(entry, bucket_id))
     }
 
+    /// Whether the caller could use a bucket that has left `entry`.
+    pub fn may_access_purged_bucket(&self, entry: &CatalogEntry) -> bool {
+        let is_purged = |&bucket_id: &BucketId| entry.iter_bucket_ids().all(|id| id != bucket_id);
+        self.progress.binding.as_ref().is_none_or(|binding| binding.bucket_ids.iter().any(is_purged))
+    }
+
     /// Whether `entry` has a current bucket that the caller may not use.
     pub fn is_current_bucket_denied(&self, entry: &CatalogEntry) -> bool {
         entry.current.as_ref().is_some_and(|bucket| !self.may_access_bucket(entry, bucket.layout.bucket_id))

@@ -13,6 +13,7 @@ mod changes;
 pub(crate) mod context;
 mod deletion;
 pub(crate) mod event;
+mod feed_partitions;
 mod forward;
 pub(crate) mod garbage;
 mod garbage_filter;

@@ -14,7 +14,7 @@ use super::context::Context;
 use crate::keys::Source;
 
 /// The assumed bound on the difference between the controller's clock and a shard's commit clock.
-const MAX_CLOCK_OFFSET_MS: u64 = 10_000;
+pub(super) const MAX_CLOCK_OFFSET_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(super) struct RecreationOrder {

@@ -16,6 +16,7 @@ use super::changes::ReadChangesTask;
 use super::context::Context;
 use super::deletion::DeletionTask;
 use super::event::{Event, Step};
+use super::feed_partitions::FeedPartitionsTask;
 use super::forward::forward_operation;
 use super::garbage::{AcknowledgeTask, ListGarbageTask};
 use super::holds::HoldTask;
@@ -44,6 +45,7 @@ pub(crate) enum Task {
     Object(ObjectTask),
     List(Box<ListTask>),
     ListPartitions(ListPartitionsTask),
+    FeedPartitions(FeedPartitionsTask),
     ObjectScan(Box<ObjectScanTask>),
     PartitionGarbage(Box<PartitionGarbageTask>),
     ListGarbage(Box<ListGarbageTask>),
@@ -152,6 +154,9 @@ impl Task {
             Operation::ListPartitions { bucket, max_count } => {
                 Task::ListPartitions(ListPartitionsTask { bucket, max_count })
             }
+            Operation::ListFeedPartitions { bucket, start_time } => {
+                Task::FeedPartitions(FeedPartitionsTask { bucket, start_time })
+            }
             Operation::ScanObjects(request) => {
                 ObjectScanTask::new(request).map(Box::new).map_or_else(Task::from_error, Task::ObjectScan)
             }
@@ -220,6 +225,7 @@ impl Task {
             Task::Object(task) => task.handle_event(context, event),
             Task::List(task) => task.handle_event(context, event),
             Task::ListPartitions(task) => task.handle_event(context, event),
+            Task::FeedPartitions(task) => task.handle_event(context, event),
             Task::ObjectScan(task) => task.handle_event(context, event),
             Task::PartitionGarbage(task) => task.handle_event(context, event),
             Task::ListGarbage(task) => task.handle_event(context, event),

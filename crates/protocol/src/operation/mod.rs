@@ -114,6 +114,9 @@ pub enum Operation {
     CheckQuota { layout: crate::BucketLayout },
     /// Returns `HotKeys`.
     GetHotKeys,
+    /// Used by operator commands. Returns `Partitions`: one for each bucket of the name that the caller may read and that
+    /// can have changes from `start_time` on, oldest first.
+    ListFeedPartitions { bucket: String, start_time: Option<crate::Timestamp> },
     /// Used by frontends, and never sent: `operation` for a credential that reaches only some buckets of its name.
     #[serde(skip)]
     Bound { binding: std::sync::Arc<crate::BucketBinding>, operation: Box<Operation> },
@@ -152,6 +155,7 @@ define_operation_table! {
 
     ListPartitions { bucket, max_count } => "list_partitions", Read, Any, bucket.as_deref().map_or(Cluster, Bucket),
         Memory::STATUS, validate_range("max_count", *max_count, 1, crate::limits::MAX_INTEGER);
+    ListFeedPartitions { bucket, .. } => "list_partitions", Read, Any, Bucket(bucket), Memory::STATUS, Ok(());
     ScanObjects(request) => request.get_name(), Read, Any, Cluster,
         Memory { request_bytes: size_of_val(&request.filter.volume_ids[..]), ..Memory::BULK_PAGE }, request.validate();
     ListPartitionGarbage(request) => "list_garbage", Read, Any, Cluster, Memory::BULK_PAGE, request.validate();
