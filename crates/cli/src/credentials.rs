@@ -2,18 +2,18 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use zonemeta_client::{Client, Options};
 use zonemeta_http::DEFAULT_TIMEOUT_MS;
 use zonemeta_protocol::{
     ControlResponse, Credential, CredentialRequest, CredentialResponse, CredentialRole, Error, ErrorCode,
     Feature, Grant, MIN_REVOCATION_TIMEOUT_S, validate_credential_name,
 };
-use zonemeta_provisioning::NodeGenerator;
+use zonemeta_provisioning::{INVENTORY_FILE_NAME, Inventory, LockedInventory, NodeGenerator};
 use zonemeta_transport::Role;
 
 use crate::catalog::call_controller;
-use crate::output::{format_table_with_header, print_json, print_line, print_notice, quote_shell_word};
+use crate::output::{format_table_with_header, print_json, print_line, quote_shell_word};
 use crate::session::Session;
 
 #[derive(clap::Subcommand)]
@@ -100,11 +100,16 @@ pub async fn run_credential_command(session: &Session, command: CredentialComman
             if let Some(cluster_id) = tls.get_cluster_id() {
                 generator = generator.bind_cluster(cluster_id)?;
             }
+            let (mut inventory_session, path) = (session.clone(), output_dir.join(INVENTORY_FILE_NAME));
+            if !session.is_inventory_named && !session.inventory_path.exists() {
+                inventory_session.inventory_path = path;
+            }
+            let inventory = require_inventory(&inventory_session).await?;
             let credential = put_credential(session, &name, 0, grant, true).await?;
+            record_credential(Ok(inventory), &credential)?;
             let directory = generator.write_credential(&name).with_context(|| {
                 format!("credential {name:?} is registered, but has no certificate yet; repeat the command")
             })?;
-            record_credential(session, cluster_version, &credential).await?;
             if session.is_json {
                 return print_json(&serde_json::json!({ "credential": credential, "directory": directory }));
             }
@@ -116,18 +121,20 @@ pub async fn run_credential_command(session: &Session, command: CredentialComman
             ))
         }
         CredentialCommand::Update { name, grant } => {
+            let inventory = require_inventory(session).await?;
             let current =
                 request_credential(session, &name, CredentialRequest::Get { name: name.clone() }).await?;
             let rebinds_names = !grant.buckets.is_empty();
             let grant = grant.apply_to(current.grant.ok_or_else(|| build_revoked_error(&name))?)?;
             let credential = put_credential(session, &name, current.version, grant, rebinds_names).await?;
-            record_credential(session, cluster_version, &credential).await?;
+            record_credential(Ok(inventory), &credential)?;
             print_credential(session, credential)
         }
         CredentialCommand::Revoke { name } => {
             let request = CredentialRequest::Revoke { name: name.clone() };
             let credential = request_credential(session, &name, request).await?;
-            record_credential(session, cluster_version, &credential).await?;
+            // No problem with the inventory may delay a revocation.
+            record_credential(require_inventory(session).await, &credential)?;
             print_credential(session, credential)
         }
         CredentialCommand::List => {
@@ -140,21 +147,27 @@ pub async fn run_credential_command(session: &Session, command: CredentialComman
     }
 }
 
-/// Writes a change to the inventory, from which `admin recover` restores it. It follows the change, so that no problem with the
-/// inventory delays a revocation.
-async fn record_credential(session: &Session, cluster_version: u32, credential: &Credential) -> Result<()> {
-    let risk = format!("Credential {:?} has changed, but `admin recover` could undo that.", credential.name);
-    if !Feature::RecordedCredentials.is_enabled(cluster_version) {
-        print_notice(format_args!("{risk} `zonemeta admin upgrade` records it in the inventory."));
-        return Ok(());
-    }
-    let result = session.update_optional_inventory(|next| next.merge_credentials([credential.clone()])).await;
-    if !matches!(result, Ok(true)) {
-        print_notice(format_args!(
-            "{risk} Run `zonemeta admin update-inventory` with the cluster's --inventory."
-        ));
-    }
-    result.map(drop).map_err(|error| anyhow::anyhow!("cannot update the inventory: {error:#}"))
+/// `admin recover` can lose a change that the inventory lacks.
+async fn require_inventory(session: &Session) -> Result<LockedInventory> {
+    let message = format!(
+        "{:?} is not this cluster's inventory, which must record every change of a credential; set --inventory",
+        session.inventory_path
+    );
+    session.wait_for_optional_inventory().await?.ok_or_else(|| Error::invalid_argument(message).into())
+}
+
+/// The code of a cause could state that nothing has changed, so the error has only its text.
+fn record_credential(inventory: Result<LockedInventory>, credential: &Credential) -> Result<()> {
+    let merge_credential = |next: &mut Inventory| {
+        next.merge_credentials([credential.clone()]);
+        Ok(())
+    };
+    inventory.and_then(|mut inventory| inventory.update(merge_credential)).map_err(|error| {
+        anyhow!(
+            "credential {:?} has changed, but `admin recover` can undo that until the command is repeated: {error:#}",
+            credential.name
+        )
+    })
 }
 
 /// Returns what the inventory must have of the credentials, by name.

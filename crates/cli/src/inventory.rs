@@ -38,17 +38,22 @@ impl Session {
         result
     }
 
-    /// Returns false if the session has no inventory. Waits briefly for one that is in use.
-    pub async fn update_optional_inventory(&self, change: impl FnOnce(&mut Inventory)) -> Result<bool> {
+    /// Like [`Session::lock_optional_inventory`], but waits briefly for one that is in use.
+    pub async fn wait_for_optional_inventory(&self) -> Result<Option<LockedInventory>> {
         let deadline = Instant::now() + LOCK_TIMEOUT;
-        let mut inventory = loop {
+        loop {
             match self.lock_optional_inventory().await {
-                Ok(Some(inventory)) => break inventory,
-                Ok(None) => return Ok(false),
-                Err(error) if is_denial(&error) || Instant::now() >= deadline => return Err(error),
-                Err(_) => tokio::time::sleep(LOCK_POLL_INTERVAL).await,
+                Err(error) if !is_denial(&error) && Instant::now() < deadline => {
+                    tokio::time::sleep(LOCK_POLL_INTERVAL).await
+                }
+                result => return result,
             }
-        };
+        }
+    }
+
+    /// Returns false if the session has no inventory.
+    pub async fn update_optional_inventory(&self, change: impl FnOnce(&mut Inventory)) -> Result<bool> {
+        let Some(mut inventory) = self.wait_for_optional_inventory().await? else { return Ok(false) };
         inventory.update(|next| {
             change(next);
             Ok(())

@@ -542,17 +542,34 @@ async fn undo_no_revocation_at_a_recovery() {
         .expect_failure(4, "exists with other settings");
 }
 
-/// journal/bugs/recovery-undoes-revocation.md has the cause.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the recovery has undone the revocation")]
-async fn known_issue_undo_revocation_without_inventory() {
+async fn acknowledge_no_change_of_a_credential_that_the_inventory_lacks() {
     let cluster = recover_after_missed_change(|cluster| {
         let [path, hidden_path] = ["inventory.toml", "hidden.toml"].map(|name| cluster.get_path(name));
         fs::rename(&path, &hidden_path).unwrap();
-        let output = cluster.run_admin("credential revoke web");
-        assert!(output.stderr.contains("admin update-inventory"), "{output:?}");
-        output.expect_success();
+        let list_credentials = || cluster.run_admin("credential list").expect_success();
+        let expected = list_credentials();
+        for line in
+            ["credential update web --role read-only", "credential issue later --output-dir . --bucket own"]
+        {
+            cluster.run_admin(line).expect_failure(2, "set --inventory");
+        }
+        assert_eq!(list_credentials(), expected);
+        cluster.run_admin("credential revoke web").expect_failure(1, "until the command is repeated");
+        assert!(list_credentials().contains("revoked"));
+        cluster.run_admin("credential revoke web --inventory hidden.toml").expect_success();
         fs::rename(&hidden_path, &path).unwrap();
+    })
+    .await;
+    cluster.run_cli("credential-web", 0, "get own key").expect_failure(7, "is revoked");
+}
+
+/// The command line of 0.4.0 records nothing either. journal/bugs/recovery-undoes-revocation.md has the cause.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the recovery has undone the revocation")]
+async fn known_issue_undo_revocation_that_no_command_has_recorded() {
+    let cluster = recover_after_missed_change(|cluster| {
+        cluster.run_admin("credential revoke web --inventory missing.toml").expect_failure(1, "has changed");
     })
     .await;
     let output = cluster.run_cli("credential-web", 0, "get own key");
@@ -580,7 +597,7 @@ async fn change_nothing_in_a_denied_command() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn known_issue_print_only_the_newest_bucket_of_a_name_for_a_limited_credential() {
+async fn print_the_changes_of_every_granted_bucket_of_a_name() {
     let cluster = TlsCluster::start().await;
     let administrator = cluster.connect_http("administrator", 0).await;
     administrator.delete_object("own", "key", json!({})).expect_success();
@@ -589,14 +606,18 @@ async fn known_issue_print_only_the_newest_bucket_of_a_name_for_a_limited_creden
     administrator.call_operation("create_bucket", request).expect_success();
     administrator.put_object("own", "key", json!({})).expect_success();
     cluster.run_admin("credential update web --bucket own").expect_success();
+    cluster.run_admin("credential issue later --output-dir . --bucket own").expect_success();
     for server_index in [0, 1] {
-        let output = cluster.run_cli("administrator", server_index, "changes own").expect_success();
-        assert_eq!(output.lines().count(), 4);
-        // Until the update reaches the server, the credential has only the deleted bucket.
-        let output = wait_until(|| {
-            let output = cluster.run_cli("credential-web", server_index, "changes own");
-            if output.exit_code == Some(0) { Ok(output.expect_success()) } else { Err(format!("{output:?}")) }
-        });
-        assert_eq!(output.lines().count(), 1);
+        for (credentials, expected_count) in
+            [("administrator", 4), ("credential-web", 4), ("credential-later", 1)]
+        {
+            // A change of a credential takes up to 2 s to reach the server.
+            wait_until(|| {
+                let output = cluster.run_cli(credentials, server_index, "changes own");
+                let is_complete =
+                    output.exit_code == Some(0) && output.stdout.lines().count() == expected_count;
+                if is_complete { Ok(()) } else { Err(format!("{output:?}")) }
+            });
+        }
     }
 }

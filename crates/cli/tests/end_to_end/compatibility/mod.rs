@@ -218,7 +218,7 @@ fn open_the_fixture_of_each_release() {
     fixtures.iter().for_each(|fixture| check_fixture(fixture));
 }
 
-fn upgrade_cluster(cluster: &DevCluster) {
+pub fn upgrade_cluster(cluster: &DevCluster) {
     wait_until(|| {
         let output = cluster.run_admin("upgrade");
         if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
@@ -255,6 +255,17 @@ async fn refuse_rolling_upgrade_from_cluster_version_5_and_change_nothing() {
         assert!(output.stderr.contains("node 2 runs below cluster version 6"), "{output:?}");
         assert_eq!((output.exit_code, read_files()), (Some(1), stored_files));
     }
+}
+
+#[test]
+fn record_a_revocation_before_the_upgrade() {
+    let directory = extract_fixture(&get_fixtures_directory().join("0.4.0"));
+    let cluster = DevCluster::start_in_directory(directory, NODE_NAMES.len());
+    cluster.wait_until_replicated();
+    run_line(&cluster, "admin update-inventory").expect_success();
+    run_line(&cluster, "admin credential revoke flushed-current").expect_success();
+    let inventory = fs::read_to_string(cluster.get_directory().join("inventory.toml")).unwrap();
+    assert!(inventory.contains("flushed-current"), "{inventory}");
 }
 
 #[tokio::test]
