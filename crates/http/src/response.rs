@@ -95,11 +95,13 @@ pub struct VersionBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub metadata: Option<BTreeMap<String, String>>,
     pub modified_at: Timestamp,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub relocated_bytes: Option<HexBytes>,
 }
 
 impl From<ObjectVersion> for VersionBody {
     fn from(
-        ObjectVersion { key, is_latest, is_delete_marker, has_content, record, .. }: ObjectVersion,
+        ObjectVersion { key, is_latest, is_delete_marker, has_content, record, relocated_bytes }: ObjectVersion,
     ) -> VersionBody {
         VersionBody {
             key,
@@ -112,6 +114,7 @@ impl From<ObjectVersion> for VersionBody {
             locations: has_content.then_some(record.content.locations),
             metadata: has_content.then_some(record.content.metadata),
             modified_at: record.modified_at,
+            relocated_bytes: (!relocated_bytes.is_empty()).then(|| relocated_bytes[..].into()),
         }
     }
 }

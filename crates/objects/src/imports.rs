@@ -3,18 +3,19 @@
 use std::cell::LazyCell;
 
 use zonemeta_protocol::{
-    Feature, ImportedVersion, Location, Mutation, Position, Record, RecordStamp, Timestamp, WriteFailure,
-    WriteOutcome, get_uuid_time_ms,
+    Feature, ImportedVersion, Location, Mutation, Position, Record, RecordStamp, Timestamp, Uuid,
+    WriteFailure, WriteOutcome, get_uuid_time_ms,
 };
 use zonemeta_storage::{RowReader, StorageResult};
 
+use crate::digest::is_import;
 use crate::extents::ExtentSet;
 use crate::key_change::{KeyChange, NewVersion, StoredVersion};
 use crate::machine::ObjectMachine;
 use crate::record_row::{ImportRevisions, RecordRow, StoredDigest, decode_row, replace_relocated_bytes};
 use crate::related_rows::RelatedRows;
 use crate::relocated_bytes::RelocatedBytes;
-use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY};
+use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, RECORD_FAMILY, StoredOutcome};
 use crate::tombstones::{ImportTombstone, compute_fingerprint, visit_tombstones};
 use crate::write::Evaluation;
 
@@ -80,6 +81,33 @@ impl Removals {
     }
 }
 
+/// Whether an import of the key with a request ID after `uuid` is applied. Its version can be the result of `uuid` in its source.
+///
+/// An outcome moves from the record to a garbage row and then to an outcome row, so reads in this order meet it.
+pub(crate) fn has_later_import(
+    reader: &dyn RowReader,
+    position: &Position,
+    uuid: Uuid,
+) -> StorageResult<bool> {
+    let is_later = |other| get_uuid_time_ms(other) > get_uuid_time_ms(uuid);
+    let record = reader.get(&rows::encode_position_key(RECORD_FAMILY, position))?;
+    let mut is_found =
+        decode_row(record.as_ref())?.is_some_and(|row| row.is_imported() && is_later(row.uuid));
+    for family in [GARBAGE_FAMILY, OUTCOME_FAMILY] {
+        let [start, end] = [uuid, Uuid::max()].map(|bound| rows::encode_outcome_key(family, position, bound));
+        rows::visit_rows(reader, &start, &end, |key, value| {
+            let StoredOutcome { outcome, digest } = rows::decode_outcome(value)?;
+            let import_uuid = rows::decode_outcome_key_uuid(key)?;
+            is_found |= matches!(outcome, WriteOutcome::Committed { .. })
+                && digest.is_some_and(is_import)
+                && rows::is_request_uuid(import_uuid)
+                && is_later(import_uuid);
+            Ok(!is_found)
+        })?;
+    }
+    Ok(is_found)
+}
+
 /// Whether `record` is the version in `row` after a relocation or a metadata update in its source, and this cluster
 /// has done neither.
 fn is_later_revision(record: &Record, row: &RecordRow<'_>) -> StorageResult<bool> {
@@ -119,7 +147,7 @@ impl ObjectMachine {
         related: &RelatedRows,
         import: &ImportedVersion,
     ) -> StorageResult<WriteOutcome> {
-        let (&Evaluation { context: _, position, write, .. }, record) = (evaluation, &import.record);
+        let (&Evaluation { context, position, write, .. }, record) = (evaluation, &import.record);
         self.extend_retention(position);
         let (history, newest_history) =
             (decode_row(related.version.as_ref())?, decode_row(related.newest_versions.first())?);
@@ -179,6 +207,11 @@ impl ObjectMachine {
         let content = (!import.is_delete_marker).then_some(&record.content);
         let after = NewVersion { uuid: evaluation.uuid, digest, stamp, content };
 
+        if Feature::SafeRestores.is_enabled(context.cluster_version) {
+            // An importer whose clock is ahead must not block the key's writes.
+            let time_ms = get_uuid_time_ms(evaluation.uuid).min(context.median_clock.latest_ms);
+            self.imported_at_ms = self.imported_at_ms.max(time_ms);
+        }
         if !record.content.locations.is_empty() {
             self.record_imported_locations(evaluation);
         }

@@ -13,15 +13,16 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use zonemeta_memory::MemoryClass;
-use zonemeta_protocol::{Condition, Mutation, Position, Rejection, Uuid};
+use zonemeta_protocol::{Condition, Mutation, Position, Rejection, Uuid, get_uuid_time_ms};
 use zonemeta_replication::{MachineContext, ReplyId, RequestRead, RequestReadFunction};
 use zonemeta_storage::{BlockReads, CachedRead, RowReader, StorageResult};
 
 use crate::digest::{RequestDigest, hash_write};
+use crate::imports::has_later_import;
 use crate::machine::{ObjectMachine, ReadResult};
 use crate::memory::{RequestMemory, Reservation};
 use crate::pipeline::{Sequence, Sequenced, Waiter};
-use crate::record_row::{RecordRow, StoredDigest};
+use crate::record_row::{RecordRow, StoredDigest, decode_row};
 use crate::related_rows::RelatedRows;
 use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, RECORD_FAMILY, StoredOutcome};
 
@@ -94,6 +95,8 @@ pub(crate) struct KeyRows {
     /// The row that an acknowledgement names.
     pub garbage: Option<Bytes>,
     pub related: Option<Box<RelatedRows>>,
+    /// See [`Lookup::needs_import_search`].
+    pub has_later_import: bool,
 }
 
 impl KeyRows {
@@ -102,6 +105,7 @@ impl KeyRows {
         outcome: None,
         garbage: None,
         related: None,
+        has_later_import: false,
     };
 
     fn estimate_size_bytes(&self) -> usize {
@@ -114,6 +118,8 @@ pub(crate) struct Lookup {
     request: KeyRequest,
     rows: KeyRows,
     is_record_unread: bool,
+    /// Whether the request is no import, and its ID is earlier than the shard's latest one.
+    precedes_import: bool,
     /// The families that may still hold the request's outcome.
     unread_families: &'static [u8],
     /// For `rows`, which are discarded after a rejection.
@@ -148,6 +154,14 @@ impl Lookup {
         Ok(true)
     }
 
+    /// Whether the source of an import of the key may have committed the request. Call after [`Lookup::read_rows`].
+    #[inline]
+    fn needs_import_search(&self) -> StorageResult<bool> {
+        Ok(self.precedes_import
+            && self.rows.outcome.is_none()
+            && decode_row(self.rows.record.value.as_ref())?.is_none_or(|row| row.uuid != self.request.uuid))
+    }
+
     /// Can be repeated after an error.
     fn read_all_rows(&mut self, reader: &dyn RowReader, memory: &RequestMemory) -> StorageResult<()> {
         self.read_rows(|key| reader.get(key).map(CachedRead::Ready))?;
@@ -155,6 +169,9 @@ impl Lookup {
             let record = self.rows.record.value.as_ref();
             let related = RelatedRows::read_rows(reader, &self.request.position, write, record)?;
             self.rows.related = Some(Box::new(related));
+        }
+        if self.needs_import_search()? {
+            self.rows.has_later_import = has_later_import(reader, &self.request.position, self.request.uuid)?;
         }
         self.reservation = memory.reserve_bytes(MemoryClass::ReadResults, self.rows.estimate_size_bytes());
         if self.reservation.is_err() {
@@ -263,7 +280,10 @@ impl ObjectMachine {
         let needs_related_rows = lookup.request.find_related_write().is_some()
             && !self.check_absent_history(context, &lookup.request);
         let block_reads = BlockReads::default();
-        if !needs_related_rows && lookup.read_rows(|key| context.engine.get_cached(key, &block_reads))? {
+        if !needs_related_rows
+            && lookup.read_rows(|key| context.engine.get_cached(key, &block_reads))?
+            && !lookup.needs_import_search()?
+        {
             self.finish_lookup(context, &lookup)?;
             return Ok(None);
         }
@@ -283,6 +303,7 @@ impl ObjectMachine {
                 request,
                 rows,
                 is_record_unread: false,
+                precedes_import: false,
                 unread_families: &[GARBAGE_FAMILY],
                 reservation: Ok(None),
             };
@@ -297,6 +318,8 @@ impl ObjectMachine {
         let is_record_unread = record.is_none();
         let rows =
             KeyRows { record: record.unwrap_or(Sequenced::from_applied(None)), outcome, ..KeyRows::EMPTY };
-        Lookup { request, rows, is_record_unread, unread_families, reservation: Ok(None) }
+        let precedes_import = get_uuid_time_ms(request.uuid) < self.imported_at_ms
+            && !request.get_write().is_some_and(|write| matches!(write.mutation, Mutation::Import(_)));
+        Lookup { request, rows, is_record_unread, precedes_import, unread_families, reservation: Ok(None) }
     }
 }

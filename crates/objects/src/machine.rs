@@ -167,6 +167,8 @@ pub struct ObjectMachine {
     pub(crate) legacy_version_counter: u64,
     /// See [`MachineState::tombstones_since_ms`].
     pub(crate) tombstones_since_ms: Option<u64>,
+    /// See [`StateExtension::imported_at_ms`]. 0 for none.
+    pub(crate) imported_at_ms: u64,
     pub(crate) clock: ShardClock,
     pub(crate) commit_clock: CommitClock,
     pub(crate) caller_lead: CallerLead,
@@ -211,6 +213,7 @@ impl ObjectMachine {
             epoch: state.extension.epoch,
             legacy_version_counter: state.legacy_version_counter,
             tombstones_since_ms: state.tombstones_since_ms,
+            imported_at_ms: state.extension.imported_at_ms.unwrap_or(0),
             clock: ShardClock::new(state.time, settings.outcome_retention),
             garbage_grace_period_ms: settings.garbage_grace_period.as_millis() as u64,
             policy: Sequenced::default(),
@@ -276,6 +279,8 @@ impl ObjectMachine {
                 stamp: self.commit_clock.get_next_stamp(),
                 log_end: self.log_tail.end,
                 lifecycle_clock: self.lifecycle.get_clock_state(),
+                imported_at_ms: Some(self.imported_at_ms)
+                    .filter(|&time_ms| time_ms > self.clock.time.horizon_ms),
             },
             legacy_version_counter: self.legacy_version_counter,
             tombstones_since_ms: self.tombstones_since_ms,

@@ -43,6 +43,9 @@ pub(crate) struct StateExtension {
     /// `None` while no bucket of the shard has a lifecycle rule.
     #[serde(rename = "c", skip_serializing_if = "Option::is_none")]
     pub lifecycle_clock: Option<ClockState>,
+    /// The time of the latest import, until the earlier request IDs have expired. From cluster version 8 on.
+    #[serde(rename = "i", with = "codec::tagged_only", skip_serializing_if = "Option::is_none")]
+    pub imported_at_ms: Option<u64>,
 }
 
 impl MachineState {

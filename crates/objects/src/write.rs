@@ -106,6 +106,8 @@ impl ObjectMachine {
         }
         if let Some(rejection) = self.find_rejection(context, request) {
             return Ok(rejection);
+        } else if rows.has_later_import {
+            return Ok(Sequenced::from_applied(Ok(WriteOutcome::Expired)));
         }
         if let Some(write) = request.get_write()
             && let Some(rejection) =

@@ -172,13 +172,14 @@ class ChangePage(Struct):
 
 
 class ObjectVersion(ObjectSummary):
-    """Has `locations` and `metadata` only if the listing included content."""
+    """Has `locations`, `metadata` and any `relocated_bytes` only if the listing included content."""
 
     revision: int
     is_latest: bool
     is_delete_marker: bool
     locations: list[Location] | None = None
     metadata: dict[str, str] | None = None
+    relocated_bytes: str | None = None
 
 
 class Upload(Struct):

@@ -45,7 +45,7 @@ pub fn check_change_feed(
     history: &BucketHistory,
     changes: &ChangesByKey<'_>,
 ) -> Result<(), String> {
-    let mut keys = collect_steps(&history.calls)?;
+    let mut keys = collect_steps(history)?;
     for &(_, key, _) in changes.keys().filter(|(name, ..)| *name == bucket) {
         keys.entry(key).or_default();
     }
@@ -69,7 +69,7 @@ pub fn check_commit_times(
     origin_ms: u64,
     max_clock_error_ms: u64,
 ) -> Result<(), String> {
-    let keys = collect_steps(&history.calls)?;
+    let keys = collect_steps(history)?;
     for (&(_, key, _), changes) in changes.iter().filter(|(id, _)| id.0 == bucket) {
         let Some(key_history) = keys.get(key).filter(|history| !history.has_unresolved_write) else {
             continue;

@@ -21,7 +21,7 @@ pub fn check_garbage_holds(
     let intervals =
         Vec::from_iter(hold_calls.iter().filter_map(|call| find_held_interval(hold_calls, call, bucket)));
     let mut location_count = 0;
-    for (key, key_history) in collect_steps(&history.calls)? {
+    for (key, key_history) in collect_steps(history)? {
         for read in &key_history.steps {
             let covering = intervals.iter().filter(|interval| interval.contains(&read.invoked_at));
             let Some(held_until) = covering.map(|interval| interval.end).max() else { continue };

@@ -207,7 +207,7 @@ pub fn check_lifecycle(
         }
     }
     let mut expiry_count = 0;
-    for (key, key_history) in collect_steps(&history.calls)? {
+    for (key, key_history) in collect_steps(history)? {
         let groups = changes.iter().filter(|(id, _)| (id.0, id.1) == (bucket, key));
         let changes = Vec::from_iter(groups.flat_map(|(_, changes)| changes).copied());
         let remaining =

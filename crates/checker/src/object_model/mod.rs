@@ -56,6 +56,8 @@ pub struct BucketHistory {
     pub start_time: Timestamp,
     /// The cluster can have had an older version until this time.
     pub upgraded_at: MonotonicTime,
+    /// A committed write keeps its outcome for this long after its first call.
+    pub min_expiry_age: std::time::Duration,
     pub calls: Vec<RecordedCall>,
     pub final_contents: BucketContents,
 }
@@ -69,7 +71,7 @@ pub struct ModelReport {
 
 /// Returns a description of the first violation, if there is one.
 pub fn check_object_model(history: &BucketHistory) -> Result<ModelReport, String> {
-    let mut keys = collect_steps(&history.calls)?;
+    let mut keys = collect_steps(history)?;
     let update_interval =
         if history.is_versioned { None } else { versioning::find_update_interval(&history.calls)? };
     let contents = &history.final_contents;

@@ -1,13 +1,14 @@
 //! Turns calls into the facts that each key's state must satisfy at some instant of an interval.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use zonemeta_protocol::{
     Condition, Error, ErrorCode, GarbageEntry, ListParts, MonotonicTime, Mutation, ObjectVersion, Operation,
     Outcome, Output, PartPage, Record, RequestId, UploadSummary, Uuid,
 };
 
-use super::{BucketContents, RecordedCall};
+use super::{BucketContents, BucketHistory, RecordedCall};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum WriteResult {
@@ -68,7 +69,8 @@ pub(super) struct KeyHistory<'a> {
     pub has_unresolved_write: bool,
 }
 
-pub(super) fn collect_steps(calls: &[RecordedCall]) -> Result<BTreeMap<&str, KeyHistory<'_>>, String> {
+pub(super) fn collect_steps(history: &BucketHistory) -> Result<BTreeMap<&str, KeyHistory<'_>>, String> {
+    let calls = &history.calls;
     let mut keys: BTreeMap<&str, KeyHistory<'_>> = BTreeMap::new();
     let mut requests: BTreeMap<(&str, Uuid), Vec<&RecordedCall>> = BTreeMap::new();
     for call in calls {
@@ -82,7 +84,7 @@ pub(super) fn collect_steps(calls: &[RecordedCall]) -> Result<BTreeMap<&str, Key
     for ((key, uuid), calls) in requests {
         keys.entry(key)
             .or_default()
-            .add_request(&calls)
+            .add_request(&calls, history.min_expiry_age)
             .map_err(|violation| format!("key {key:?}, request {uuid}: {violation}"))?;
     }
     for call in calls
@@ -192,7 +194,7 @@ fn convert_result(call: &RecordedCall) -> Option<WriteResult> {
 
 impl KeyHistory<'_> {
     /// The attempts and lookups of one request ID make one step, from the first attempt to the first result.
-    fn add_request(&mut self, calls: &[&RecordedCall]) -> Result<(), String> {
+    fn add_request(&mut self, calls: &[&RecordedCall], min_expiry_age: Duration) -> Result<(), String> {
         let mut results: Vec<_> =
             calls.iter().filter_map(|call| Some((convert_result(call)?, call.completed_at))).collect();
         let reported_revision = results.iter().find_map(|(result, _)| match *result {
@@ -208,9 +210,20 @@ impl KeyHistory<'_> {
         }
         results.sort_by_key(|&(result, completed_at)| (result == WriteResult::NotCommitted, completed_at));
         let Some(&(result, completed_at)) = results.first() else {
-            self.has_unresolved_write |= calls
-                .iter()
-                .any(|call| call.result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown));
+            // An import of the key expires an earlier request ID only if that has no outcome.
+            let deadline = calls.iter().map(|call| call.invoked_at + min_expiry_age).min();
+            let is_expired_by_import = calls.iter().any(|call| {
+                Some(call.completed_at) < deadline
+                    && matches!(
+                        call.result,
+                        Ok(Output::Outcome(Outcome::Expired))
+                            | Err(Error { code: ErrorCode::RequestExpired, .. })
+                    )
+            });
+            self.has_unresolved_write |= !is_expired_by_import
+                && calls.iter().any(|call| {
+                    call.result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown)
+                });
             return Ok(());
         };
         let is_committed = matches!(result, WriteResult::Committed { .. });

@@ -24,7 +24,7 @@ enum ItemId {
 
 /// Returns how many entries the history requires of `scans`.
 pub fn check_scans(history: &BucketHistory, scans: &[CompletedScan]) -> Result<u64, String> {
-    let (keys, mut required_count) = (collect_steps(&history.calls)?, 0);
+    let (keys, mut required_count) = (collect_steps(history)?, 0);
     for scan in scans {
         // A scan of all buckets can meet one name twice, and an import can give the second bucket the same version.
         let has_recreation = history.calls.iter().any(|call| {

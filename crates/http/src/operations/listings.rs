@@ -62,6 +62,7 @@ convert_fields! {
     ObjectSummary => proto::ObjectSummary { key, version, size, checksum, modified_at }
     Page => proto::ObjectPage { objects, common_prefixes, next_continuation_token }
     VersionBody => proto::ObjectVersion {
-        key, version, revision, is_latest, is_delete_marker, size, checksum, locations, metadata, modified_at
+        key, version, revision, is_latest, is_delete_marker, size, checksum, locations, metadata, modified_at,
+        relocated_bytes
     }
 }

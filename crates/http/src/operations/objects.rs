@@ -126,13 +126,15 @@ define_request! {
         checksum: HexBytes,
         locations: Vec<Location>,
         metadata: Option<BTreeMap<String, String>>,
+        relocated_bytes: Option<HexBytes>,
         request_id: Option<RequestId>,
     } => {
         let _ = is_latest;
         let content = ObjectContent { size, checksum, locations, metadata: metadata.unwrap_or_default() };
         let record = Record { version, revision: revision.unwrap_or(version), modified_at, content };
         let [is_delete_marker, restore_deleted] = [is_delete_marker, restore_deleted].map(|flag| flag == Some(true));
-        let import = ImportedVersion { record, is_delete_marker, restore_deleted, ..Default::default() };
+        let relocated_bytes = relocated_bytes.unwrap_or_default().0.into_vec().into();
+        let import = ImportedVersion { record, is_delete_marker, relocated_bytes, restore_deleted };
         let target = WriteTarget { bucket, key, condition: Condition::None, request_id };
         Operation::from_mutation(target, Mutation::Import(import.into()))
     }

@@ -6,6 +6,7 @@ mod cases;
 mod common;
 mod known_issues;
 mod model;
+mod outcomes;
 mod restores;
 mod retention;
 mod rules;

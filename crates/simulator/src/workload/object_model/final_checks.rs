@@ -55,6 +55,8 @@ impl World {
             let history = &mut self.model.buckets[index].history;
             // Faults can delay the upgrade of a node until the end of the run.
             history.upgraded_at.0 = self.scenario.upgrade_time.map_or(0, |_| u64::MAX);
+            history.min_expiry_age =
+                self.scenario.outcome_retention - Duration::from_millis(2 * MAX_CLOCK_ERROR_MS);
             history.final_contents = contents.clone();
             if let Some(pages) = &change_pages {
                 check_commit_times(
