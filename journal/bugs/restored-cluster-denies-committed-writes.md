@@ -15,9 +15,9 @@ So an import into an existing bucket, and a restore of a bucket that a recovery 
 
 **`import_object` alone.** A second model-run test added a rule that needs no descriptor: while an imported record is current, the key's IDs up to 0.5 s after its `modified_at` are `expired`. Without that margin, 29 of 500 lookups still got `not_committed`.
 That misses a noncurrent version and a later revision, because a lookup reads only the record, and a revision has no time. Raising the descriptor's time with each import was rejected without a trial:
-it would refuse the delayed writes of all other keys, and would reach only the shards with an import. `known_issue_deny_the_put_of_an_imported_version_that_is_no_longer_current` shows the remainder.
+it would refuse the delayed writes of all other keys, and would reach only the shards with an import. [A later fix](import-object-denies-committed-write.md) covers both.
 
-**Not covered.** A node of an earlier release, an existing bucket at cluster version 6, and an ID that was ahead of the clock by more than the time until the restore.
+**Not covered.** A node of an earlier release, for which [imports are refused](import-beside-earlier-release.md), and an ID that was ahead of the clock by more than the time until the restore.
 
 **Tests.** [`migrations.rs`](../../crates/cli/tests/end_to_end/restore/migrations.rs) and `restore_into_buckets_whose_deletion_a_recovery_has_lost`.
 

@@ -64,9 +64,10 @@ pub enum Feature {
     IncarnationReports,
     /// Nodes refuse a proxy whose wire version is below the cluster version, because it drops the fields that it does not know.
     CurrentProxies,
-    /// `credentials` in the inventory. Release 0.4.0 refuses the field.
+    /// The inventory gets every credential, and not only the changed ones. Release 0.4.0 refuses the field.
     RecordedCredentials,
-    /// [`crate::Condition::IfUnchanged`], and the fingerprints of relocated bytes in exports and backups.
+    /// [`crate::Condition::IfUnchanged`], the fingerprints of relocated bytes in exports and backups, and the expiry of
+    /// another cluster's request IDs.
     SafeRestores,
     /// A peer frame may be divided, so that control messages pass between its parts.
     FrameFragments,

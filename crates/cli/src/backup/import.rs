@@ -78,7 +78,8 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         request_expiry: RequestExpiry::fetch(&client, timeout, None).await?,
         foreign_layouts: HashMap::new(),
         is_partition: false,
-        stores_relocated_bytes: Feature::SafeEdits.is_enabled(placement.cluster_version),
+        has_header: false,
+        cluster_version: placement.cluster_version,
         client,
         options: Options::with_timeout(timeout),
         restore_deleted: arguments.restore_deleted,
@@ -178,7 +179,9 @@ struct Importer {
     request_expiry: Option<RequestExpiry>,
     /// By name: the buckets that receive the objects of another bucket.
     foreign_layouts: HashMap<String, BucketLayout>,
-    stores_relocated_bytes: bool,
+    cluster_version: u32,
+    /// Whether zonemeta has written the file, so that its records have had request IDs.
+    has_header: bool,
     /// Whether the file is the export of a partition.
     is_partition: bool,
     filter: Option<RangeFilter>,
@@ -230,6 +233,7 @@ impl Importer {
             if let Line::Header(header) = &line {
                 self.floors.record_header(header.source.as_ref())?;
                 self.is_partition = header.partition.is_some();
+                self.has_header = true;
             }
             if let Line::Bucket(bucket) = &line
                 && previous_bucket
@@ -286,7 +290,25 @@ impl Importer {
         Ok(())
     }
 
+    /// Below cluster version 8, a node of an earlier release can lead a shard, now or after a rollback. It would answer
+    /// `not_committed` for the request IDs of a bucket that is not in the catalog.
+    fn check_cluster_version(&self, line: &Bucket) -> Result<()> {
+        if !self.has_header || Feature::SafeRestores.is_enabled(self.cluster_version) {
+            return Ok(());
+        }
+        let entry = Handle::current().block_on(fetch_entry(&self.client, self.options, line.name.clone()))?;
+        let mut buckets = entry.current.iter().chain(&entry.deleted);
+        if !buckets.any(|bucket| line.creation_token == Some(encode_creation_token(bucket))) {
+            Feature::SafeRestores.check_enabled(
+                self.cluster_version,
+                "the import of a bucket that this cluster's catalog lacks",
+            )?;
+        }
+        Ok(())
+    }
+
     fn prepare_bucket(&mut self, line: Bucket) -> Result<()> {
+        self.check_cluster_version(&line)?;
         let (name, exported_token) = (line.name.clone(), line.creation_token.clone());
         let (bucket, are_requests_expired) = Handle::current().block_on(create_bucket(
             &self.client,
@@ -363,6 +385,7 @@ impl Importer {
         if !self.creation_tokens.contains_key(name) {
             let bucket = Handle::current().block_on(fetch_bucket(&self.client, self.options, name))?;
             let line = self.skipped_buckets.get(name);
+            line.map_or(Ok(()), |line| self.check_cluster_version(line))?;
             check_versioning(name, &bucket, line.is_some_and(|line| line.versioning))?;
             if line.is_none_or(|line| line.creation_token != Some(encode_creation_token(&bucket))) {
                 self.foreign_layouts.insert(name.clone(), bucket.layout);
@@ -411,7 +434,7 @@ impl Importer {
     }
 
     fn build_import(&self, creation_token: u64, mut object: Object) -> Operation {
-        object.relocated_bytes.take_if(|_| !self.stores_relocated_bytes);
+        object.relocated_bytes.take_if(|_| !Feature::SafeEdits.is_enabled(self.cluster_version));
         let (bucket, key, version) = object.into_import(self.restore_deleted);
         let (target, mutation) = (WriteTarget::new(bucket, key), Box::new(Mutation::Import(version.into())));
         Operation::WriteToBucket { creation_token, target, mutation }

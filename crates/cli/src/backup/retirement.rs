@@ -1,5 +1,5 @@
 //! Records `admin holds retire-source` in the source's inventory. The restored cluster then collects bytes that the source's
-//! backups and exports name, so no other cluster may rely on their holds.
+//! backups and exports name, so neither the source nor a third cluster may rely on their holds.
 
 use std::fs;
 use std::io::{ErrorKind, Write};
@@ -82,7 +82,7 @@ pub async fn record_retirement(session: &Session) -> Result<()> {
     }
     if !is_recorded {
         print_notice(
-            "The source's inventory does not record this, so restore none of its backups or exports into another cluster.",
+            "The source's inventory does not record this, so restore none of its backups or exports again.",
         );
     }
     Ok(())

@@ -55,7 +55,7 @@ impl BackupJob {
             let record = HoldRecord { hold_id: plan.hold_id, name: plan.hold_name.clone(), restorable_until };
             let checker =
                 HoldChecker { session: self.session.clone(), arguments: SourceArguments::default() };
-            repeat_request(self.timeout, async || checker.check_backup(&self.identity.source, &record).await)
+            repeat_request(self.timeout, async || checker.check_backup(&self.identity, &record).await)
                 .await?;
         }
         Ok(backup)

@@ -10,8 +10,8 @@ use zonemeta_backup::{
     KeyHistory, KeyJoin, KeySelection, RestoredBucket, ScannedVersion, decode_version, resolve_buckets,
 };
 use zonemeta_protocol::{
-    BucketId, BucketUpdate, CreateGarbageHold, Error, HoldKind, HoldState, MAX_HOLD_DURATION_S, Mutation,
-    Operation, Output, WriteTarget,
+    BucketId, BucketUpdate, CreateGarbageHold, Error, HoldKind, MAX_HOLD_DURATION_S, Mutation, Operation,
+    Output, WriteTarget,
 };
 
 use super::keys::{CONCURRENT_WRITE_COUNT, PassKind};
@@ -19,6 +19,7 @@ use super::{RestoreArguments, RestoreJob};
 use crate::backup::floors::ImportFloors;
 use crate::backup::location::Identity;
 use crate::backup::repeat_request;
+use crate::backup::restorability::iter_released_restore_holds;
 use crate::backup::retirement::record_source;
 use crate::output::print_notice;
 use crate::session::Session;
@@ -117,14 +118,12 @@ impl RestoreJob<'_> {
 
     /// Removes the buckets that an earlier restore of this backup has filled, if `retire-source` has followed it.
     async fn exclude_retired_buckets(&self, buckets: &mut BTreeMap<BucketId, RestoredBucket>) -> Result<()> {
-        let mut holds =
+        if self.arguments.assume_bytes_exist {
+            return Ok(());
+        }
+        let holds =
             repeat_request(self.timeout, async || self.client.list_garbage_holds().await).await?.holds;
-        let prefix = format!("{RESTORE_HOLD_PREFIX}{}:", self.identity.backup_id);
-        holds.retain(|hold| {
-            hold.state == HoldState::Released
-                && hold.name.starts_with(&prefix)
-                && !self.arguments.assume_bytes_exist
-        });
+        let holds = Vec::from_iter(iter_released_restore_holds(&holds, &self.identity.backup_id));
         let is_retired =
             |name| holds.iter().any(|hold| hold.buckets.is_empty() || hold.buckets.contains(name));
         let retired = Vec::from_iter(

@@ -142,6 +142,10 @@ pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Resu
     Feature::GarbageHolds.check_enabled(placement.cluster_version, "`zonemeta restore`")?;
     let is_source = repeat_request(timeout, async || session.fetch_cluster_id().await).await?
         == identity.source.cluster_id;
+    if !is_source {
+        Feature::SafeRestores
+            .check_enabled(placement.cluster_version, "the restore of another cluster's backup")?;
+    }
     let watermarks = match is_source {
         true => Some(Watermarks::fetch(client, timeout, placement.cluster_version, process_start).await?),
         false => None,
@@ -158,7 +162,7 @@ pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Resu
         let checker = HoldChecker { session: session.clone(), arguments: arguments.source.clone() };
         let plan = &interval.generations[0].plan;
         let record = HoldRecord { hold_id: plan.hold_id, name: plan.hold_name.clone(), restorable_until };
-        repeat_request(timeout, async || checker.check_backup(&identity.source, &record).await).await
+        repeat_request(timeout, async || checker.check_backup(&identity, &record).await).await
     };
     check_hold(interval.restorable_until).await?;
     if !is_source && !arguments.dry_run {

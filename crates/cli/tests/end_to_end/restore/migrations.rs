@@ -91,6 +91,56 @@ fn expire_the_request_ids_of_the_source_in_an_existing_bucket_and_keep_its_own_o
     assert_eq!(get_outcome(&client, &own_put), "committed");
 }
 
+/// Copies a relocated record with `import_object`, without `omitted_fields`, and puts its former locations.
+fn check_copy_of_relocated_record(omitted_fields: &[&str]) {
+    let cluster = DevCluster::start(3);
+    let client = cluster.connect_http(0);
+    for name in ["photos", "copy"] {
+        run_line(&cluster, &format!("bucket create {name}")).expect_success();
+    }
+    put_volume(&client, "photos", "key", 1);
+    relocate_key(&client, "photos", "key", 2);
+    let listing = json!({"bucket": "photos", "include_content": true});
+    let mut version = client.call_operation("list_versions", listing).expect_success()["versions"][0].take();
+    version.as_object_mut().unwrap().retain(|name, _| !omitted_fields.contains(&name.as_str()));
+    client.call_on_key("import_object", "copy", "key", version).expect_success();
+    assert_stale_put_is_refused(&client, "copy", "key", 1);
+    put_volume(&client, "copy", "key", 3);
+}
+
+#[test]
+fn keep_relocations_in_a_copy_by_import_object() {
+    check_copy_of_relocated_record(&[]);
+}
+
+/// journal/bugs/import-object-forgets-relocation.md has the cause.
+#[test]
+#[should_panic(expected = "copy/key on volume 1")]
+fn known_issue_forget_relocations_in_a_copy_without_relocated_bytes() {
+    check_copy_of_relocated_record(&["relocated_bytes"]);
+}
+
+#[test]
+fn copy_no_other_cluster_into_one_that_can_run_an_earlier_release() {
+    let (source, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (target, path) = (crate::compatibility::start_migrated_cluster(), directory.path().display());
+    run_line(&source, "bucket create photos").expect_success();
+    let put = commit_put(&source.connect_http(0), "key");
+    run_line(&source, &format!("export {path}/export")).expect_success();
+    let import = format!("import {path}/export --restore-deleted {}", format_source_option(&source));
+    target.wait_until_replicated();
+    run_line(&target, &import).expect_failure(2, "admin upgrade");
+    run_line(&target, "bucket create photos").expect_success();
+    run_line(&target, &format!("{import} --start-line 3")).expect_failure(2, "admin upgrade");
+    assert_eq!(target.connect_http(0).get_object("photos", "key").status, 404);
+
+    run_line(&target, &format!("export {path}/own --bucket photos")).expect_success();
+    run_line(&target, &format!("import {path}/own --assume-bytes-exist")).expect_success();
+    crate::compatibility::upgrade_cluster(&target);
+    run_line(&target, &import).expect_success();
+    assert_put_is_expired(&target.connect_http(0), "key", &put);
+}
+
 #[test]
 fn follow_relocations_that_only_a_generation_after_a_gap_has() {
     let (source, target, directory) =
@@ -156,11 +206,19 @@ fn expire_the_cursors_of_the_source_and_refuse_its_backup_after_its_retirement()
 
     run_line(&target, "admin holds retire-source").expect_success();
     drop(target);
-    let other_target = DevCluster::start(3);
-    for command in &commands {
-        run_line(&other_target, command).expect_failure(4, "has retired");
+    // The retirement of another source does not make this cluster the successor.
+    let (other_source, other_target) = (DevCluster::start(3), DevCluster::start(3));
+    run_line(&other_source, "bucket create albums").expect_success();
+    run_line(&other_source, &format!("backup {path}/other")).expect_success();
+    run_line(&other_target, &format!("restore {path}/other {}", format_source_option(&other_source)))
+        .expect_success();
+    run_line(&other_target, "admin holds retire-source").expect_success();
+    for cluster in [&source, &other_target] {
+        for command in &commands {
+            run_line(cluster, command).expect_failure(4, "has retired");
+        }
+        run_line(cluster, &format!("{} --assume-bytes-exist", commands[0])).expect_success();
     }
-    run_line(&other_target, &format!("{} --assume-bytes-exist", commands[0])).expect_success();
 }
 
 #[test]
@@ -224,10 +282,9 @@ fn expire_the_request_ids_up_to_the_time_of_an_imported_record() {
 }
 
 #[test]
-#[should_panic(expected = "the bucket has the version of this put")]
-fn known_issue_deny_the_put_of_an_imported_version_that_is_no_longer_current() {
+fn expire_the_put_of_an_imported_version_that_is_no_longer_current() {
     let (target, put) = import_single_versions(1);
     let client = target.connect_http(0);
     commit_put(&client, "key");
-    assert_eq!(get_outcome(&client, &put), "expired", "the bucket has the version of this put");
+    assert_put_is_expired(&client, "key", &put);
 }
