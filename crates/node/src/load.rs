@@ -32,6 +32,8 @@ pub(crate) struct LoadMeter {
     /// The mean load between two samples.
     sample_interval: u64,
     load_until_sample: u64,
+    /// From the latest search of [`LoadMeter::is_divisible`].
+    previous_median: Option<Position>,
 }
 
 impl LoadMeter {
@@ -45,6 +47,7 @@ impl LoadMeter {
             samples,
             sample_interval: 1,
             load_until_sample: 0,
+            previous_median: None,
         }
     }
 
@@ -100,6 +103,31 @@ impl LoadMeter {
         Some(counts.map(|count| (count as f64 * demand_factor / elapsed.as_secs_f64()).round() as u32))
     }
 
+    /// Returns the smallest share of the older or the newer samples on either side of a boundary. `lower_counts` has the
+    /// number of each that are below it.
+    fn compute_min_share(&self, lower_counts: [u32; 2]) -> f64 {
+        let older_count = self.samples.len() / 2;
+        let totals = [older_count, self.samples.len() - older_count];
+        let shares = [0, 1].map(|half| f64::from(lower_counts[half]) / totals[half] as f64);
+        shares.into_iter().flat_map(|share| [share, 1.0 - share]).fold(1.0, f64::min)
+    }
+
+    /// Whether there is a median. A load report asks all shards at once, so this sorts the samples only if the previous median
+    /// no longer divides them.
+    pub fn is_divisible(&mut self) -> bool {
+        let is_still_median = |median: &Position| {
+            let (older_count, mut lower_counts) = (self.samples.len() / 2, [0; 2]);
+            for (index, sample) in self.samples.iter().enumerate() {
+                lower_counts[usize::from(index >= older_count)] += u32::from(sample < median);
+            }
+            self.compute_min_share(lower_counts) >= MIN_SHARE
+        };
+        if !self.previous_median.as_ref().is_some_and(is_still_median) {
+            self.previous_median = self.find_median();
+        }
+        self.previous_median.is_some()
+    }
+
     /// Returns a position that divides both the older and the newer half of the samples. A single hot key has
     /// none. Neither has a sequential tail, because every newer sample is above every older one.
     pub fn find_median(&self) -> Option<Position> {
@@ -107,7 +135,6 @@ impl LoadMeter {
             return None;
         }
         let older_count = self.samples.len() / 2;
-        let totals = [older_count, self.samples.len() - older_count];
         let mut sorted: Vec<_> = self.samples.iter().zip(0..).collect();
         sorted.sort_unstable();
         let mut lower_counts = [0; 2];
@@ -115,8 +142,7 @@ impl LoadMeter {
         for pair in sorted.windows(2) {
             let ((lower, index), (upper, _)) = (pair[0], pair[1]);
             lower_counts[usize::from(index >= older_count)] += 1;
-            let shares = [0, 1].map(|half| f64::from(lower_counts[half]) / totals[half] as f64);
-            let share = shares.into_iter().flat_map(|share| [share, 1.0 - share]).fold(1.0, f64::min);
+            let share = self.compute_min_share(lower_counts);
             if lower == upper || share < MIN_SHARE {
                 continue;
             }
@@ -197,6 +223,20 @@ mod tests {
     fn prefer_a_boundary_between_stripes() {
         assert!(find_balanced_median(16, |index| format!("{}", index * 7919 % 10_000)).is_stripe_start());
         assert!(find_balanced_median(2, |index| format!("{index:08}")).is_stripe_start());
+    }
+
+    #[test]
+    fn follow_changes_of_divisibility() {
+        let mut meter = LoadMeter::new(MonotonicTime(0));
+        let layout = BucketLayout::new(BucketId(1), 1);
+        for (prefix, key_count) in [("a", 1000), ("a", 1000), ("b", 1000), ("b", 1), ("a", 1000)] {
+            for index in 0..MAX_SAMPLE_COUNT {
+                let position = layout.locate_key(&format!("{prefix}{}", index * 7919 % key_count));
+                meter.record_sample(MonotonicTime(0), &position);
+                assert_eq!(meter.is_divisible(), meter.find_median().is_some());
+            }
+            assert_eq!(meter.is_divisible(), key_count > 1);
+        }
     }
 
     #[test]

@@ -241,7 +241,7 @@ impl Shard {
             read_rate,
             write_rate,
             size_bytes: estimate_range_bytes(&*context.engine, &self.replica.get_descriptor().range),
-            is_load_divisible: (read_rate > 0 || write_rate > 0) && meter.find_median().is_some(),
+            is_load_divisible: (read_rate > 0 || write_rate > 0) && meter.is_divisible(),
             are_voters_caught_up: self.replica.are_voters_caught_up(context),
             is_extra_copy_complete: self.replica.is_extra_copy_complete(),
             standby_nodes: self.replica.find_standby_nodes(),

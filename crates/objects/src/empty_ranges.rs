@@ -15,7 +15,7 @@ pub(crate) struct WatchId(u64);
 
 struct Watch {
     id: WatchId,
-    /// That of all its positions. A put in another stripe needs no comparison with them.
+    /// That of all its positions. A position in another stripe needs no comparison with them.
     stripe_id: StripeId,
     /// Holds no record, applied or not.
     empty: PositionRange,
@@ -40,10 +40,10 @@ pub(crate) fn find_empty_end(response: &ScanResponse) -> Position {
 
 impl EmptyRanges {
     fn take_watch(&mut self, position: &Position) -> Option<Watch> {
-        let index = self
-            .watches
-            .iter()
-            .rposition(|watch| (&watch.empty.start..=&watch.empty.end).contains(&position))?;
+        let stripe_id = StripeId::from_position(&position.0);
+        let index = self.watches.iter().rposition(|watch| {
+            watch.stripe_id == stripe_id && (&watch.empty.start..=&watch.empty.end).contains(&position)
+        })?;
         Some(self.watches.remove(index))
     }
 
