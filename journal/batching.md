@@ -1,5 +1,7 @@
 # Batching requests, frames and log writes
 
+[The replication cycle](replication-cycle.md) has since separated proposals from syncs and responses.
+
 ## First problem: syncs
 
 The baseline sends a frame and syncs the log as soon as anything is ready. At 9,200 operations/s per node that is about 1,000 syncs per second. A sync costs two device operations, so the log alone takes two thirds of a disk capped at 3,000 IOPS, and all of one capped at 2,000.
