@@ -96,5 +96,32 @@ under 99.9%. The host delayed the third TCP run. No run had a violation.
 The median of the highest rate under 50 ms rose by one step, which is 20%, and that of saturation by 11%. But the second run gained nothing and failed from 14,000 on, and every run was worse at 24,000.
 So the path is not shown to be no worse under overload. `overload-backoff.toml` with 300 clients could not decide that, because its generator saturated first.
 
-The cause is not known. One guess: a node drains its UDP socket at once, so clients see no queueing delay, their windows stay open, and they retry more. At 24,000, datagrams took 1.8 packets per operation and TCP 1.3 to 1.5.
-The gains at moderate load and on a network with a packet limit justify another attempt, which should start there. The TCP path is unchanged.
+At 24,000, datagrams took 1.8 packets per operation and TCP 1.3 to 1.5.
+
+## Why they were worse under overload
+
+**TCP's backlog forms in the sockets, where it merges requests and slows retries at no cost.** A round reads an eighth of the readable connections, so under overload a socket waits for 50 to 60 ms, and one receive takes
+two or three requests. The datagram path read up to 1,024 datagrams per round, so that its socket would not overflow. Each request then cost a receive of its own, and a rejection returned sooner, and so did its retry.
+
+To test that without the old code, a temporary build let **TCP** read 1,024 sockets per round, in alternating turns of 3 s within one run. Six nodes on an Intel Xeon (model 207) had 1,800 TLS clients and a zone down.
+Each cell has two runs, at 20,000 and 20,500 operations/s per core. The host took about a tenth of the cores during the first. Rates and waits are those of one survivor.
+
+| Reads per round | An eighth of the backlog | Up to 1,024 |
+|---|---|---|
+| A readable socket waits, ms | 52; 61 | 0.4; 0.1 |
+| Receives per second | 15,800; 16,000 | 32,000; 32,000 |
+| Responses per second, with rejections | 36,700; 40,500 | 57,300; 52,500 |
+| A response waits for its write, ms | 26; 31 | 54; 42 |
+| Failed operations | 33%; 27% | **44%; 34%** |
+| Timeouts | 195; 15 | **589; 55** |
+
+TCP thus shows all three symptoms of the datagrams once it reads like them: more packets, more failures and more timeouts. The earlier guess, that clients see no queue and retry more, is part of the cause.
+
+A second mechanism follows from the code, and was not measured. A client that hears nothing for 200 ms falls back: both sides repeat their frames over TCP, and it probes again. An overloaded node takes about that long,
+so it pays for both paths. That would explain the run that collapsed at 14,000 and did not recover.
+
+## Decision
+
+**They stay removed.** [A smaller record layer](tls-records.md) has since taken the encryption's share of their gain. What remains is about half of the kernel's 25% of a survivor's core, by the prototype's ratio.
+The overload's cause is in the design: one shared socket cannot leave a backlog unread, or merge it by connection. A repair needs a queue per connection in the node, and a fallback that an overload cannot trigger.
+That adds two control loops to 1,700 lines of a second protocol, which the simulator does not run. A network with a packet limit, where they gained 30 to 40%, is the case that could justify it.
