@@ -23,7 +23,7 @@ const MAX_CYCLE_INTERVAL: Duration = Duration::from_millis(16);
 const CYCLE_STEP: Duration = Duration::from_micros(500);
 /// The longest delay of a request or a response, and the level that reaches it. Above that level, a longer delay would
 /// add more latency than it removes from the queues.
-const MAX_CLIENT_DELAY: Duration = Duration::from_millis(26);
+const MAX_CLIENT_DELAY: Duration = Duration::from_millis(16);
 const MAX_CLIENT_DELAY_LEVEL: f64 = 0.67;
 /// On a congested path, a message waits this many times as long for others as its packet waits in the network.
 const INTERVAL_PER_QUEUEING_DELAY: u32 = 2;
