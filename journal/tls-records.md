@@ -16,6 +16,7 @@ two boxed keys, a receive buffer of 4 KiB, two queues, and an allocation for eac
 
 The price is 300 lines of security code. They parse a five-byte header before authentication, and everything else after it. All TLS connections use them, HTTP included: a second path would have
 kept two handshakes, and the HTTP tests bring other TLS libraries. The unit tests use a complete rustls connection as the remote end.
+OpenSSL 3.0 was also run against a node, with all three cipher suites, padding, fragments, a `HelloRetryRequest` and both kinds of key update.
 
 Three behaviours differ from rustls. A key update at the cipher's limit does not request one in return. An invalid record after the handshake closes the connection without an alert, as a
 worker's sockets always did. A handshake message may take 64 KiB with its record headers.

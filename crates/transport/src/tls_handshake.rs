@@ -19,7 +19,8 @@ use crate::tls_stream::TlsStream;
 
 /// rustls keeps the records of a handshake message in the buffer until it is complete.
 const MAX_BUFFERED_BYTES: usize = 64 << 10;
-const READ_BYTES: usize = 2 << 10;
+/// Covers a typical flight. Closing a socket with unread bytes resets it, which can discard an alert.
+const READ_BYTES: usize = 4 << 10;
 
 /// A stream, and the verified certificate of its remote end.
 pub(crate) type AuthenticatedStream = (TlsStream, Option<CertificateDer<'static>>);
