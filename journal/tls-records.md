@@ -18,8 +18,8 @@ The price is 300 lines of security code. They parse a five-byte header before au
 kept two handshakes, and the HTTP tests bring other TLS libraries. The unit tests use a complete rustls connection as the remote end.
 OpenSSL 3.0 was also run against a node, with all three cipher suites, padding, fragments, a `HelloRetryRequest` and both kinds of key update.
 
-Three behaviours differ from rustls. A key update at the cipher's limit does not request one in return. An invalid record after the handshake closes the connection without an alert, as a
-worker's sockets always did. A handshake message may take 64 KiB with its record headers.
+Two behaviours differ from rustls. A key update at the cipher's limit does not request one in return.
+A handshake message may take 64 KiB with its record headers.
 
 ## Result
 
@@ -33,6 +33,9 @@ One run of six nodes at 16,000 operations/s per core with a zone down, on an Int
 | All reading and writing, with the codec and epoll | 12.8 | 8.5 |
 
 **Wrong guess.** The first handshake loop expected rustls to stop after the last handshake record. A server continues to its traffic state in the same call, so every accepted connection failed.
+
+An independent model-run review compared 30 crafted records between the builds, and found that an invalid one got `close_notify` from the HTTP port in place of a fatal alert. The stream now sends
+that alert (`answer_an_invalid_record_with_a_fatal_alert`). The sockets of workers and clients close without one, as they always did.
 
 ## What remains
 

@@ -25,6 +25,7 @@ const TAG_BYTES: usize = 16;
 const KEY_UPDATE_MESSAGE: [u8; 5] = [24, 0, 0, 1, 0];
 /// At the level of a warning.
 const CLOSE_NOTIFY_ALERT: [u8; 2] = [1, 0];
+const FATAL_ALERT_LEVEL: u8 = 2;
 /// The most consecutive records without application data. With the record size, it also bounds a handshake message.
 const MAX_CONTROL_RECORD_COUNT: u8 = 32;
 
@@ -76,7 +77,7 @@ impl TrafficKey {
     }
 }
 
-/// It is unusable after any error. The order of the fields keeps those of each direction adjacent.
+/// After an error it can only encrypt an alert. The order of the fields keeps those of each direction adjacent.
 #[repr(C)]
 pub(crate) struct RecordLayer {
     sending_key: TrafficKey,
@@ -140,7 +141,7 @@ impl RecordLayer {
     /// Appends the records of `plaintext` to `records`. All of them must be sent, in the order of the calls.
     pub fn encrypt_bytes(&mut self, plaintext: &[u8], records: &mut Vec<u8>) -> io::Result<()> {
         for content in plaintext.chunks(MAX_CONTENT_BYTES) {
-            // A key's last record is `KeyUpdate` or `close_notify`.
+            // A key's last record is `KeyUpdate` or an alert.
             if self.sending_key.sequence_number + 1 >= self.state.max_record_count
                 || self.state.is_key_update_requested
             {
@@ -154,6 +155,17 @@ impl RecordLayer {
     /// Appends the last record of this direction to `records`.
     pub fn encrypt_close_notify(&mut self, records: &mut Vec<u8>) {
         self.encrypt_record(ContentType::Alert, &CLOSE_NOTIFY_ALERT, records);
+    }
+
+    /// Likewise, after `error` from [`RecordLayer::decrypt_bytes`]. A received alert gets no answer.
+    pub fn encrypt_fatal_alert(&mut self, error: &io::Error, records: &mut Vec<u8>) {
+        let description = match error.get_ref().and_then(|source| source.downcast_ref()) {
+            Some(Error::AlertReceived(_)) => return,
+            Some(Error::DecryptError) => AlertDescription::BadRecordMac,
+            Some(Error::PeerSentOversizedRecord) => AlertDescription::RecordOverflow,
+            _ => AlertDescription::UnexpectedMessage,
+        };
+        self.encrypt_record(ContentType::Alert, &[FATAL_ALERT_LEVEL, description.into()], records);
     }
 
     #[cold]

@@ -48,6 +48,14 @@ impl TlsStream {
         plaintext.extend_from_slice(&self.plaintext[self.read_bytes..]);
         self.read_error.map_or(Ok((self.socket, self.records)), Err)
     }
+
+    /// Ends the sending direction without `close_notify`. The write does not wait, because another task may be waiting to write.
+    fn send_fatal_alert(&mut self, error: &io::Error) {
+        if !std::mem::replace(&mut self.is_shut_down, true) {
+            self.records.encrypt_fatal_alert(error, &mut self.unwritten_records);
+            self.unwritten_records.drain(..self.socket.try_write(&self.unwritten_records).unwrap_or(0));
+        }
+    }
 }
 
 impl AsyncRead for TlsStream {
@@ -63,7 +71,10 @@ impl AsyncRead for TlsStream {
             ready!(Pin::new(&mut stream.socket).poll_read(context, &mut received))?;
             stream.read_error = match received.filled_mut() {
                 [] => Some(io::ErrorKind::UnexpectedEof.into()),
-                received => stream.records.decrypt_bytes(received, &mut stream.plaintext).err(),
+                received => {
+                    let result = stream.records.decrypt_bytes(received, &mut stream.plaintext);
+                    result.inspect_err(|error| stream.send_fatal_alert(error)).err()
+                }
             };
         }
         let size_bytes = output.remaining().min(stream.plaintext.len() - stream.read_bytes);

@@ -248,6 +248,25 @@ async fn return_the_data_that_follows_the_handshake_and_report_a_truncation() {
 }
 
 #[tokio::test]
+async fn answer_an_invalid_record_with_a_fatal_alert() {
+    for (record, expected) in [
+        ([23, 3, 3, 0, 0], AlertDescription::BadRecordMac),
+        ([23, 3, 3, 0x41, 1], AlertDescription::RecordOverflow),
+        ([22, 3, 3, 0, 0], AlertDescription::UnexpectedMessage),
+    ] {
+        let ((client, server), (dialed, accepted)) = (build_configs(SUITES[0]), connect_sockets().await);
+        let (mut client, server) =
+            tokio::join!(connect_rustls(dialed, client), accept_tls(accepted, server.into()));
+        let mut server = server.unwrap().0;
+        client.get_mut().0.write_all(&record).await.unwrap();
+        server.read_u8().await.unwrap_err();
+        server.shutdown().await.unwrap();
+        let error: Error = client.read_u8().await.unwrap_err().downcast().unwrap();
+        assert_eq!(error, Error::AlertReceived(expected));
+    }
+}
+
+#[tokio::test]
 async fn send_the_alert_of_a_failed_handshake() {
     let ((client, _), (_, server)) = (build_configs(SUITES[0]), build_configs(SUITES[1]));
     let (dialed, accepted) = connect_sockets().await;
