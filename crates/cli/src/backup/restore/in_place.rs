@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{FeedProgress, KeySelection, RestoredBucket};
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
-use zonemeta_protocol::{BucketInfo, Error, ErrorCode, Timestamp};
+use zonemeta_protocol::{BucketInfo, Error, ErrorCode, Feature, Timestamp};
 
 use super::keys::PassKind;
 use super::undo::UndoJob;
@@ -29,6 +29,19 @@ impl RestoreJob<'_> {
         let entries = HashMap::from_iter(entries.iter().map(|entry| (&entry.name[..], entry)));
         let foreign_names = self.exclude_replaced_buckets(&mut buckets, &entries);
         let is_deleted = |bucket: &&RestoredBucket| bucket.is_restored && bucket.deleted_at.is_some();
+        let is_in_catalog = |bucket: &RestoredBucket| {
+            let mut ids = entries.get(&bucket.name[..]).into_iter().flat_map(|entry| entry.iter_bucket_ids());
+            ids.any(|bucket_id| bucket_id == bucket.info.layout.bucket_id)
+        };
+        // A recovery can have lost such a bucket's outcomes, and earlier releases ignore the expiry of its request IDs.
+        if !has_feed && !buckets.values().filter(is_deleted).all(is_in_catalog) {
+            let placement =
+                repeat_request(self.timeout, async || self.client.get_placement(None).await).await?;
+            Feature::SafeRestores.check_enabled(
+                placement.cluster_version,
+                "the restore of a bucket that this cluster's catalog lacks",
+            )?;
+        }
         let (mut targets, mut lifecycle_rules) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
         for bucket in buckets.values() {
             // It can be a bucket whose deletion is in the backup, if a recovery has lost that deletion.

@@ -75,6 +75,15 @@ pub fn start_migrated_cluster() -> DevCluster {
     DevCluster::start_in_directory(extract_fixture(&get_fixtures_directory().join("0.2.0")), NODE_NAMES.len())
 }
 
+/// Returns a cluster with the data of 0.4.0, and an inventory.
+pub fn start_cluster_at_version_7() -> DevCluster {
+    let directory = extract_fixture(&get_fixtures_directory().join("0.4.0"));
+    let cluster = DevCluster::start_in_directory(directory, NODE_NAMES.len());
+    cluster.wait_until_replicated();
+    run_line(&cluster, "admin update-inventory").expect_success();
+    cluster
+}
+
 fn check_fixture(fixture: &Path) {
     let export = fs::read_to_string(fixture.join(EXPORT_NAME)).unwrap();
     let objects = parse_export_lines(&export, "object");
@@ -259,10 +268,7 @@ async fn refuse_rolling_upgrade_from_cluster_version_5_and_change_nothing() {
 
 #[test]
 fn record_a_revocation_before_the_upgrade() {
-    let directory = extract_fixture(&get_fixtures_directory().join("0.4.0"));
-    let cluster = DevCluster::start_in_directory(directory, NODE_NAMES.len());
-    cluster.wait_until_replicated();
-    run_line(&cluster, "admin update-inventory").expect_success();
+    let cluster = start_cluster_at_version_7();
     run_line(&cluster, "admin credential revoke flushed-current").expect_success();
     let inventory = fs::read_to_string(cluster.get_directory().join("inventory.toml")).unwrap();
     assert!(inventory.contains("flushed-current"), "{inventory}");

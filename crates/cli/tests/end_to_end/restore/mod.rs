@@ -198,8 +198,8 @@ fn restore_versions_and_settings_into_an_empty_cluster_with_two_processes_that_r
         .expect_failure(4, "since `admin holds retire-source`");
     assert_eq!(get_volume(&target_client, "photos", "between"), None);
 
-    // A second run appends the changes since the first.
-    assert_eq!(run_line(&source, &format!("backup {location}")).expect_json()["is_complete"], true);
+    // A second run appends the changes since the first, but no restore can rely on its hold.
+    run_line(&source, &format!("backup {location}")).expect_failure(4, "has retired");
     run_line(&target, &format!("{restore} {location} --assume-bytes-exist"))
         .expect_failure(4, "restore into an empty cluster");
     run_line(&target, &format!("backup {location}")).expect_failure(2, "has a backup of cluster");

@@ -5,6 +5,7 @@ use zonemeta_protocol::{
 };
 
 use super::*;
+use crate::compatibility::{start_cluster_at_version_7, upgrade_cluster};
 use crate::recovery::{execute_operation, recover_every_shard, start_added_node, wipe_two_zones};
 
 fn run_lines(cluster: &DevCluster, lines: &[&str]) {
@@ -89,6 +90,33 @@ fn restore_into_buckets_whose_deletion_a_recovery_has_lost() {
         let response = client.call_operation("get_outcome", json!({"request_id": request_id}));
         assert_eq!(response.expect_success()["outcome"], "expired");
     }
+}
+
+#[test]
+fn restore_a_lost_or_foreign_bucket_only_after_the_upgrade() {
+    let (mut cluster, directory) = (start_cluster_at_version_7(), tempfile::tempdir().unwrap());
+    let (other, path) = (DevCluster::start(3), directory.path().display());
+    run_lines(&other, &["bucket create foreign", &format!("backup {path}/other")]);
+    run_line(&cluster, &format!("restore {path}/other {}", format_source_option(&other)))
+        .expect_failure(2, "admin upgrade");
+    drop(other);
+
+    kill_first_node(&mut cluster);
+    run_lines(&cluster, &["bucket create lost"]);
+    let request_id =
+        cluster.connect_http(1).put_object("lost", "key", json!({})).expect_success()["request_id"].take();
+    run_lines(&cluster, &[&format!("backup {path}/own")]);
+    wipe_two_zones(&mut cluster);
+    cluster.restart_node(0);
+    recover_every_shard(&cluster);
+    cluster.wait_until_replicated();
+    let restore = format!("restore {path}/own --bucket lost");
+    run_line(&cluster, &restore).expect_failure(2, "admin upgrade");
+    run_line(&cluster, "bucket get lost").expect_failure(3, "no_such_bucket");
+    upgrade_cluster(&cluster);
+    assert_eq!(run_line(&cluster, &restore).expect_json()["restored_count"], 1);
+    let response = cluster.connect_http(0).call_operation("get_outcome", json!({"request_id": request_id}));
+    assert_eq!(response.expect_success()["outcome"], "expired");
 }
 
 #[test]
