@@ -107,13 +107,53 @@ def replay_changes(changes: list[ExpectedChange]) -> dict[int, Json]:
     return versions
 
 
-def matches_restored_version(entry: Json, record: Json, later: list[ExpectedChange], backup_end_ms: int) -> bool:
-    """The version has the locations of its last relocation in the backup. The files can hold some after their end."""
-    candidates = [record]
-    for change in later:
-        if change.body["type"] == "relocate" and change.body["version"] == record["version"]:
-            relocated = record | {name: change.body["record"][name] for name in ("revision", "locations")}
-            candidates = [relocated] if change.latest_ms <= backup_end_ms else [*candidates, relocated]
+def split_locations(locations: list[Json], separators: list[Json]) -> list[list[Json]]:
+    runs: list[list[Json]] = [[]]
+    for location in locations:
+        if location in separators:
+            runs.append([])
+        else:
+            runs[-1].append(location)
+    return runs
+
+
+def map_locations(locations: list[Json], before: list[Json], after: list[Json]) -> list[Json]:
+    """Applies another version's relocation. Its kept locations, and equal lengths, show which bytes correspond."""
+    if locations == before:
+        return after
+    kept = [location for location in before if location in after]
+    if kept != [location for location in after if location in before]:
+        return locations
+    mapped = list(locations)
+    for old_run, new_run in zip(split_locations(before, kept), split_locations(after, kept), strict=True):
+        old_lengths, new_lengths = ([location.get("length") for location in run] for run in (old_run, new_run))
+        if old_lengths == new_lengths and None not in old_lengths:
+            mapped = [new_run[old_run.index(each)] if each in old_run else each for each in mapped]
+        elif old_run and new_run:
+            for index in reversed(range(len(mapped))):
+                if mapped[index : index + len(old_run)] == old_run:
+                    mapped[index : index + len(old_run)] = new_run
+    return mapped
+
+
+def matches_restored_version(
+    entry: Json, changes: list[ExpectedChange], earlier_count: int, backup_end_ms: int
+) -> bool:
+    """The version has the locations of its last relocation in the backup. The files can hold some after their end.
+
+    Once the source has removed it, it follows the relocations of versions that share its locations.
+    """
+    candidates = [replay_changes(changes[:earlier_count])[entry["version"]]]
+    for index, change in enumerate(changes[earlier_count:], earlier_count):
+        if change.body["type"] != "relocate":
+            continue
+        record, relocated, versions = candidates[-1], change.body["record"], replay_changes(changes[:index])
+        if relocated["version"] == record["version"]:
+            record = record | {name: relocated[name] for name in ("revision", "locations")}
+        elif record["version"] not in versions and record.get("locations"):
+            before = versions[relocated["version"]]["locations"]
+            record = record | {"locations": map_locations(record["locations"], before, relocated["locations"])}
+        candidates = [record] if change.latest_ms <= backup_end_ms else [*candidates, record]
     return any(contains_fields(entry, candidate) for candidate in candidates)
 
 
@@ -126,7 +166,7 @@ def matches_restored_key(entries: list[Json], changes: list[ExpectedChange], res
             versions is not None
             and restore.as_of_ms < (later[0].latest_ms if later else math.inf)
             and sorted(entry["version"] for entry in entries) == sorted(versions)
-            and all(matches_restored_version(e, versions[e["version"]], later, restore.backup_end_ms) for e in entries)
+            and all(matches_restored_version(entry, changes, count, restore.backup_end_ms) for entry in entries)
         ):
             return True
     return False

@@ -72,6 +72,21 @@ class FeedTest(unittest.TestCase):
             violations = check_restore(Restore(as_of_ms, backup_end_ms, entries), build_changes())
             self.assertEqual(len(list(violations)), violation_count, (as_of_ms, entries))
 
+    def test_require_removed_version_to_follow_relocation_of_shared_locations(self) -> None:
+        own, shared, other, *moved = ({"volume_id": n, "blob_id": f"0{n}", "length": 7} for n in range(5))
+        for is_removed in (False, True):
+            state = KeyState(is_versioned=True)
+            state.put_object(CONTENT | {"locations": [own, shared]}, {"version": 1})
+            state.put_object(CONTENT | {"locations": [other, shared]}, {"version": 2})
+            if is_removed:
+                state.delete_object({"version": 1}, {"version": 1})
+            state.relocate_object({"version": 2, "if_revision": 2, "locations": moved}, {"version": 2, "revision": 3})
+            changes = {("b", "k"): [ExpectedChange(c, 100 * n, 100 * n) for n, c in enumerate(state.changes, 1)]}
+            for location in (shared, *moved):
+                violations = check_restore(Restore(150, 500, [FIRST | {"locations": [own, location]}]), changes)
+                is_expected = location == (moved[1] if is_removed else shared)
+                self.assertEqual(len(list(violations)), int(not is_expected), (is_removed, location))
+
     def test_reject_held_garbage(self) -> None:
         listing = Call("list_garbage", {}, 1, 5, 6, 200, {"entries": [CONTENT]})
         for hold, violation_count in (((2, 9), 1), ((4, 9), 0), ((2, 5), 0)):
