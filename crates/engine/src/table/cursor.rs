@@ -61,6 +61,7 @@ pub struct TableCursor<'a> {
     /// The position in a packed block, and the current value, which that stores in two parts.
     packed_rows: Option<PackedRows>,
     value: Vec<u8>,
+    is_value_copied: bool,
     /// The rows of the block up to and including the current one.
     row_count: usize,
     sequences: Vec<Option<u64>>,
@@ -83,6 +84,7 @@ impl<'a> TableCursor<'a> {
             entry: Entry::default(),
             packed_rows: None,
             value: Vec::new(),
+            is_value_copied: false,
             row_count: 0,
             sequences: Vec::new(),
             key: Vec::with_capacity(INITIAL_KEY_BYTES),
@@ -205,6 +207,7 @@ impl<'a> TableCursor<'a> {
     #[inline]
     fn slice_current_value(&self) -> Result<Option<&[u8]>, MalformedError> {
         match &self.block {
+            Some(OpenBlock { is_packed: true, .. }) if !self.is_value_copied => Err(MalformedError),
             Some(OpenBlock { is_packed: true, .. }) => Ok((!self.entry.is_tombstone).then_some(&self.value)),
             Some(block) => slice_value(split_block(&block.bytes)?.1, &self.entry),
             None => Err(MalformedError),
@@ -253,16 +256,28 @@ impl<'a> TableCursor<'a> {
         if is_on_row {
             truncate_key(&mut self.key, rows.get_shared_length())?;
             rows.append_suffix(packed, &mut self.key);
-            let value = rows.slice_value(packed);
-            self.value.clear();
-            if let Some([start, end]) = value {
-                self.value.reserve(start.len() + end.len());
-                self.value.extend_from_slice(start);
-                self.value.extend_from_slice(end);
+            (self.row_count, self.is_value_copied) = (rows.row_count, false);
+            // A scan passes many rows, and has many waiting cursors whose row it never reaches.
+            if matches!(self.access, Access::Merge { .. }) {
+                self.copy_packed_value();
             }
-            (self.entry.is_tombstone, self.row_count) = (value.is_none(), rows.row_count);
         }
         Ok(is_on_row)
+    }
+
+    #[inline]
+    fn copy_packed_value(&mut self) {
+        let (Some(block), Some(rows), false) = (&self.block, &self.packed_rows, self.is_value_copied) else {
+            return;
+        };
+        let value = rows.slice_value(&block.bytes);
+        (self.entry.is_tombstone, self.is_value_copied) = (value.is_none(), true);
+        self.value.clear();
+        if let Some([start, end]) = value {
+            self.value.reserve(start.len() + end.len());
+            self.value.extend_from_slice(start);
+            self.value.extend_from_slice(end);
+        }
     }
 
     /// Continues in the following blocks unless `is_on_row`. Returns whether the cursor is within its bounds.
@@ -345,6 +360,7 @@ impl Cursor for TableCursor<'_> {
     }
 
     fn load_value(&mut self) -> StorageResult<()> {
+        self.copy_packed_value();
         if self.is_truncated && self.slice_current_value().is_err() {
             self.read_current_block(false)?;
             self.slice_current_value()

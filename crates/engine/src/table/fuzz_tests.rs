@@ -66,6 +66,7 @@ fn read_table(table: &Arc<Table>, random: &mut SmallRng) -> StorageResult<()> {
     let mut cursor = TableCursor::new(table, Some(&end), access);
     let mut is_on_row = cursor.seek(&start)?;
     while is_on_row {
+        cursor.load_value()?;
         cursor.get_value();
         is_on_row = cursor.advance()?;
     }

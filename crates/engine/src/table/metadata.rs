@@ -21,6 +21,8 @@ pub struct MetadataBuilder {
     fence: Vec<u8>,
     is_block_open: bool,
     pub last_key: Vec<u8>,
+    /// Of `last_key`.
+    directory_length: Option<usize>,
     pub row_count: usize,
     data_bytes: u64,
     /// Those of keys and directories.
@@ -35,14 +37,15 @@ impl MetadataBuilder {
     /// Keys ascend.
     #[inline]
     pub fn add_key(&mut self, key: &[u8], hash: u64) {
+        let common_length = count_common_bytes(&self.last_key, key);
         if !std::mem::replace(&mut self.is_block_open, true) {
-            let fence_length = count_common_bytes(&self.last_key, key) + 1;
-            let fence = key.get(..fence_length).filter(|_| self.row_count > 0);
+            let fence = key.get(..=common_length).filter(|_| self.row_count > 0);
             fence.unwrap_or(key).clone_into(&mut self.fence);
         }
-        if let Some(directory) = find_directory(key).filter(|directory| !self.last_key.starts_with(directory))
-        {
-            self.hashes.push(hash_key(self.hash_seed, directory));
+        if self.directory_length.is_none_or(|length| common_length < length) {
+            let directory = find_directory(key);
+            self.hashes.extend(directory.map(|directory| hash_key(self.hash_seed, directory)));
+            self.directory_length = directory.map(<[u8]>::len);
         }
         key.clone_into(&mut self.last_key);
         self.row_count += 1;
