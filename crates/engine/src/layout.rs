@@ -10,36 +10,20 @@ use std::sync::Arc;
 use crate::EngineOptions;
 use crate::keys::{Bounds, find_floor, get_head};
 use crate::local_rows::LocalRows;
-use crate::table::{FILTER_BUCKET_BYTES, Table};
+use crate::table::Table;
 use crate::transfer::{ChangeHistory, Staging};
 
 #[derive(Clone)]
 pub struct Run {
     pub table: Arc<Table>,
     pub size_bytes: u64,
-    /// Lets a lookup start loading the filter before it has loaded the table.
-    filter_addresses: Range<usize>,
 }
 
 impl Run {
     /// Returns `None` if `table` certainly has no row in `bounds`.
     pub fn new(table: &Arc<Table>, bounds: Bounds<'_>) -> Option<Run> {
         let size_bytes = table.estimate_share_bytes(bounds);
-        (size_bytes > 0).then(|| Run {
-            table: table.clone(),
-            size_bytes,
-            filter_addresses: table.locate_filter(),
-        })
-    }
-
-    /// Starts loading the bucket that [`Table::may_contain`] reads, which Parquet's filter format specifies.
-    #[inline]
-    pub fn prefetch_filter(&self, hash: u64) {
-        let bucket_index =
-            ((hash >> 32) as usize * (self.filter_addresses.len() / FILTER_BUCKET_BYTES)) >> 32;
-        let address = self.filter_addresses.start + bucket_index * FILTER_BUCKET_BYTES;
-        crate::prefetch_line(std::ptr::without_provenance(address));
-        self.table.prefetch_filter_header();
+        (size_bytes > 0).then(|| Run { table: table.clone(), size_bytes })
     }
 }
 

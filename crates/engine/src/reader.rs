@@ -37,7 +37,7 @@ impl<'a> Reader<'a> {
         let hash = self.store.hash_key(key);
         let runs = &layout.get_partitions()[layout.find_partition(key)].runs;
         // The filters' cache misses overlap those of the buffers.
-        runs.iter().for_each(|run| run.prefetch_filter(hash));
+        runs.iter().for_each(|run| run.table.prefetch_filter(hash));
         for (index, buffer) in buffers.iter().enumerate() {
             if let Some(value) = buffer.find_value(key, hash, self.get_buffer_limit(index)) {
                 return Ok(CachedRead::Ready(value.map(Bytes::copy_from_slice)));
@@ -71,7 +71,7 @@ impl<'a> Reader<'a> {
         }
         let access = Access::Scan { caches: &self.store.caches, block_reads: self.block_reads };
         let directory_hash = bounds.find_common_directory().map(|directory| self.store.hash_key(directory));
-        directory_hash.inspect(|&hash| runs.iter().for_each(|run| run.prefetch_filter(hash)));
+        directory_hash.inspect(|&hash| runs.iter().for_each(|run| run.table.prefetch_filter(hash)));
         let mut result = Ok(());
         // After a run that would block, the others still record their misses.
         for run in runs.iter().filter(|run| directory_hash.is_none_or(|hash| run.table.may_contain(hash))) {

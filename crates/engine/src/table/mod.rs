@@ -41,7 +41,7 @@ use crate::cache::Caches;
 use crate::keys::{Bounds, KeyRange};
 
 const FILE_SUFFIX: &str = ".table";
-pub const FILTER_BUCKET_BYTES: usize = 32;
+const FILTER_BUCKET_BYTES: usize = 32;
 const KEY_BOUND_BYTES: usize = 24;
 /// A thread keeps its read buffer up to this size.
 const MAX_RETAINED_BUFFER_BYTES: usize = 64 << 10;
@@ -207,15 +207,12 @@ impl Table {
         Some(KeyRange { start, end })
     }
 
-    /// Returns the addresses of the filter.
-    pub fn locate_filter(&self) -> Range<usize> {
-        let bytes = self.filter.as_bytes();
-        bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len()
-    }
-
+    /// Starts loading the bucket that [`Table::may_contain`] reads, which Parquet's filter format specifies.
     #[inline]
-    pub fn prefetch_filter_header(&self) {
-        crate::prefetch_bytes(&self.filter);
+    pub fn prefetch_filter(&self, hash: u64) {
+        let bytes = self.filter.as_bytes();
+        let bucket_index = ((hash >> 32) as usize * (bytes.len() / FILTER_BUCKET_BYTES)) >> 32;
+        crate::prefetch_line(bytes.as_ptr().wrapping_add(bucket_index * FILTER_BUCKET_BYTES));
     }
 
     #[inline]
