@@ -19,7 +19,7 @@ With `--sample-keys 16` and seeds 970 to 972. Each build ran its own benchmark, 
 | 0.3.0 | 2 | 0 | 32; 31 | 0.62 | 26 | | 0 |
 | `3799061d` | 2 | 0 | 40; 37 | 0.72 | 27 | 408 and 418 MB on two | 333 |
 
-Both builds took 17 µs per operation. The new one is worse in each pair: its p99 is 5 to 13 ms higher, and its busiest survivor writes 1 to 6 MiB/s more. We did not find why.
+Both builds took 17 µs per operation. The new one is worse in each pair: its p99 is 5 to 13 ms higher, and its busiest survivor writes 1 to 6 MiB/s more. [A later trace](bugs/merges-starved-by-outdated-limit.md) found the cause.
 The waits of `3799061d` include the search that followed each of its runs:
 
 | Search | One core | Four cores | Ratio |
