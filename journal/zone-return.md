@@ -46,11 +46,16 @@ learn of the transfer, which takes about 2 s at these rates.
 |---|---|
 | A loaded leader ignores its target's `is_repairing` | It cannot tell a repair from a cold cache, to which [leaders must not return](sustained-load.md). A second flag would change the heartbeat's encoding |
 | **The receiver reports the flag only while its own budget limits the repair** | No format changes, and a slow disk behaves as before |
+| The same while a replica lacks its rows | Withdrawn after a review by reading. A voter that is short of space counts peers without the flag as intact sources before it erases its rows, and a leader's own record of completeness lasts for its term |
 | 2.5% for all snapshots at a high load | It would triple the time of a rebuild. Only a returned voter of a shard with two others in sync yields, and only for 20 s |
 | Transfers without the delay of 3 to 9 s | Not built. It shortens the bad period, but one bad second decides a window |
 | Election messages that bypass the replication cycle | Not built. By calculation, the writes that a transfer holds for over 50 ms are 0.2% of a window's |
 | A tighter tolerance of the planner | Not built. The busiest survivor had 7% more work than the mean, and one shard is 4%. The planner's margin would stop at about 5% |
 | Flushes at 4 MiB/s in place of 12 on a saturated core | A flush takes 8% of the core for 0.4 s, and the longest periods without idle time coincided with flushes. Alternating every 4 s within one run, the p99 of a second changed by −3%, with a standard error of 4.5%. Not kept |
+| 1% for merges above a load of 95%, with up to 24 runs | Alternating every 6 s at 17,000, the mean p99 was 32.8 ms with it and 32.3 without. The load was rarely that high. Not kept |
+| Merges under `SCHED_IDLE` | Alternating every 4 s on overloaded survivors, the p99 of the calmer half of the run was 65 to 84 ms with it and 114 to 162 without. But merges got 1 to 3% of the core in place of 4 to 9%, so it only deferred them. Near saturation, 4% of a core thus doubles the p99 |
+
+`zone-return.toml` on six nodes with 1,800 TLS clients met its target in one run, with a worst window of 10 ms. Its disks of 32 MiB/s limit the repair, and all leaders returned after its end, as before.
 
 ## Merges that stayed behind
 

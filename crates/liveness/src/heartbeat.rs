@@ -63,7 +63,7 @@ pub struct DiskCondition {
     pub write_pressure_percent: u8,
     /// Whether the disk has been slow for long enough that leaders should avoid the node.
     pub is_slow: bool,
-    /// Whether the node is receiving snapshots, catching up or warming its cache, which takes its spare bandwidth.
+    /// Whether a repair or the warming of its cache takes the node's spare bandwidth, or it is repairing damaged or missing rows.
     pub is_repairing: bool,
     /// Whether too little space is left for new objects.
     pub fullness: DiskFullness,

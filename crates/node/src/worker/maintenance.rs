@@ -130,7 +130,7 @@ impl Worker {
             disk: DiskCondition {
                 sync_latency: self.syncs.measure_sync_latency(now),
                 write_pressure_percent: (self.context.write_pressure * 100.0) as u8,
-                is_repairing: self.is_repair_using_disk()
+                is_repairing: self.must_report_repair()
                     || self.context.engine.is_warming_cache()
                     || self.damage.span_count > self.damage.lost_span_count,
                 fullness: self.get_disk_fullness(),

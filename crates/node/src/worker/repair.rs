@@ -34,13 +34,15 @@ impl Worker {
         self.maintenance.flush_pressure = scheduler.get_flush_pressure();
     }
 
-    /// Whether received repair leaves the disk no bandwidth or no space for further leaders.
-    pub(super) fn is_repair_using_disk(&self) -> bool {
+    /// Whether received repair leaves the disk no bandwidth or no space for further leaders, or a replica lacks rows.
+    /// Peers count a node that reports no repair as an intact source, before they erase their own rows.
+    pub(super) fn must_report_repair(&self) -> bool {
         let (repair, now) = (&self.context.repair, self.context.now.monotonic);
         repair.is_saturated(now)
             || repair.is_receiving(now)
                 && (self.context.write_pressure >= PACING_PRESSURE
-                    || self.get_disk_fullness() != DiskFullness::Available)
+                    || self.get_disk_fullness() != DiskFullness::Available
+                    || self.iter_replicas().any(|replica| replica.is_awaiting_rows()))
     }
 
     pub(super) fn update_write_pressure(&mut self) -> StorageResult<()> {

@@ -119,7 +119,7 @@ fn shed_nothing_to_a_node_that_returns_after_both_survivors_were_overloaded() {
     }
 }
 
-/// Returns a cluster of 24 shards with standbys, whose third node has just started and needs a snapshot of each.
+/// Returns a cluster of 24 shards with standbys, whose third node is down and needs a snapshot of each.
 fn start_slow_repair(is_receiver_limited: bool) -> (Cluster, [NodeId; 3]) {
     let (mut cluster, _) = Cluster::start_with(0, |settings| {
         force_snapshots(settings);
@@ -135,25 +135,34 @@ fn start_slow_repair(is_receiver_limited: bool) -> (Cluster, [NodeId; 3]) {
     cluster.get_map().shards.iter().for_each(|shard| cluster.put_values(shard.id, 100, 1));
     cluster.wait_until("the shards have standbys", |cluster| !list_standbys(cluster).is_empty());
     cluster.run_for(2 * SECOND);
-    cluster[third].power_on();
     (cluster, NODE_IDS)
 }
 
 #[test]
-fn return_leaders_during_a_repair_only_if_its_senders_limit_it() {
-    for is_receiver_limited in [false, true] {
+fn return_leaders_during_a_repair_only_if_its_senders_limit_it_and_no_rows_are_missing() {
+    for (is_receiver_limited, is_wiped) in [(false, false), (true, false), (false, true)] {
         let (mut cluster, [.., third]) = start_slow_repair(is_receiver_limited);
+        if is_wiped {
+            cluster[third].wipe_disk();
+        } else {
+            cluster[third].power_on();
+        }
         cluster.wait_until("a leader returns", |cluster| cluster.count_leaders(third) > 0);
         let start = cluster.time;
         cluster.wait_for_health();
         let chunk_count = cluster.list_packets(start, |header| header.kind == Kind::SnapshotChunk).len();
-        assert_eq!(chunk_count == 0, is_receiver_limited, "{chunk_count} chunks followed the first leader");
+        assert_eq!(
+            chunk_count == 0,
+            is_receiver_limited || is_wiped,
+            "{chunk_count} chunks followed the first leader; is_wiped={is_wiped}"
+        );
     }
 }
 
 #[test]
 fn send_first_the_snapshots_of_shards_whose_leaders_return() {
     let (mut cluster, [first, _, third]) = start_slow_repair(false);
+    cluster[third].power_on();
     let start = cluster.time;
     cluster.run_for(SECOND);
     cluster.wait_for_health();

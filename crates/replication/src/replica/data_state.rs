@@ -86,6 +86,11 @@ impl ReplicaData {
 
 /// The transitions that also change the header and the history. The caller writes both in one batch.
 impl Replica {
+    /// Whether this replica is incomplete, and has not received all chunks of a snapshot yet.
+    pub fn is_awaiting_rows(&self) -> bool {
+        !self.data.is_complete() && !self.data.is_installing()
+    }
+
     /// Stops applying entries until a snapshot is installed, which will build on the present rows.
     pub(super) fn suspend_rows(&mut self) {
         self.become_incomplete(self.find_row_state());
