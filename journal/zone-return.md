@@ -40,6 +40,22 @@ The second and third rows were meant to have the order too. It used the list of 
 In the last row, the seconds before the first transfer had a p99 of 28 to 33 ms, like the outage. Three of the five seconds with transfers had 42 to 43 ms. Each client then pays a redirect, and a shard's load leaves its old leader only as its clients
 learn of the transfer, which takes about 2 s at these rates.
 
+## Higher rates
+
+These builds also have cheaper operations, and the last three a shorter replication cycle. **None of the runs met the target**, and in each the host stole much time.
+
+| Operations/s per core | Outage, s | Steal time, s | Last windows of the outage | Worst window after the return | Repair ends within, s |
+|--:|--:|--:|---|---|--:|
+| 17,000 | 42 | 32 | 48 to 54 | 73 | Not within the run's 20 |
+| 18,000 | 60 | 180 | 51 | Over 1% failed | 32 |
+| 17,000 | 60 | 93 | 45 to 52 | 237 | 48 |
+| 17,000 | 60 | 115 | 41 to 49 | 48 in the first 8 s, and then 195 | 32 |
+
+In the last three, the worst windows coincide with a steal time of 2 to 3 s per second on 13 cores, so they do not measure the return. The first had one second of 84 ms without steal time, 6 s after the return.
+Its busiest survivor was at 99% then, with redirects and appends to the third voter on top of requests that had not left yet. We did not profile that second.
+
+Stalls of the host also look like stalls of the disk. They lowered the survivors' budgets to between 4 and 10 MiB/s for tens of seconds, and runs rose to 29.
+
 ## Options
 
 | Option | Assessment |
