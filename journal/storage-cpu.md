@@ -43,6 +43,9 @@ Together they save about 5% of a survivor's processor time.
 **Cost.** A seek in a cached block decodes packed fields, where it read a plain list. In `browsing.toml` with cached data, scans rose from 3.3 to 4.0% of the samples, and lookups did not change.
 Copying a value only for the row that the scan reaches took the cursor's moves from 0.8 to 0.6%, which the total did not show. Those are single runs on three nodes.
 
+The threads' blocks add 11 to 16 MiB. An independent model-run test found that a node with `memory_mib = 128` then peaked at 129 MiB, against 117 to 120 before, so they now need 448 MiB per worker.
+With them still enabled, no node died in `scripts/check-memory --memory-mib 384 --duration-s 3`.
+
 ## A cache of first pages
 
 Listings are 0.36% of the operations and 9% of the time with their reads. Commit `fdad53ec` kept each shard's responses to scans from the start of a directory, in 512 KiB per shard, until a write below their end.

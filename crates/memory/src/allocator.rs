@@ -11,6 +11,7 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::marker::PhantomData;
 use std::ptr::null_mut;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::prefetch_range;
 
@@ -27,7 +28,7 @@ const LARGE_STEP_BITS: u32 = 2;
 const LARGE_SIZE_COUNT: usize =
     ((MAX_LARGE_BLOCK_BYTES / MAX_BLOCK_BYTES).ilog2() as usize) << LARGE_STEP_BITS;
 /// For all large sizes of a thread together.
-const MAX_LARGE_LIST_BYTES: usize = 4 << 20;
+static MAX_LARGE_LIST_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// Invariant: each block has the list's size, belongs to the inner allocator, and starts with a pointer to the next.
 struct FreeList {
@@ -245,6 +246,11 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for CachingAllocator<A> {
 pub struct ThreadCache(PhantomData<*const ()>);
 
 impl ThreadCache {
+    /// Sets the bytes of large blocks that each later cache may keep. The default is 0.
+    pub fn set_large_limit(max_bytes: usize) {
+        MAX_LARGE_LIST_BYTES.store(max_bytes, Ordering::Relaxed);
+    }
+
     pub fn enable_cache() -> ThreadCache {
         iter_block_layouts()
             .for_each(|block| access_list(block, |list| list.spare_count.set(MAX_LIST_BYTES / block.size())));
@@ -253,7 +259,7 @@ impl ThreadCache {
 
     /// For a thread that allocates buffers repeatedly, but few small blocks.
     pub fn enable_large_blocks() -> ThreadCache {
-        LARGE_LISTS.with(|lists| lists.max_bytes.set(MAX_LARGE_LIST_BYTES));
+        LARGE_LISTS.with(|lists| lists.max_bytes.set(MAX_LARGE_LIST_BYTES.load(Ordering::Relaxed)));
         ThreadCache(PhantomData)
     }
 }

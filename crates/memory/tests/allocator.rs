@@ -33,6 +33,7 @@ static ALLOCATOR: CachingAllocator<CountingAllocator> = unsafe { CachingAllocato
 
 #[test]
 fn keep_contents_of_reused_blocks_and_return_all_memory() {
+    ThreadCache::set_large_limit(4 << 20);
     let (initial_bytes, cache) = (ALLOCATED_BYTES.get(), ThreadCache::enable_cache());
     let mut buffers = vec![Vec::new(); 251];
     for step in 0..100_000usize {
@@ -65,6 +66,7 @@ fn cache_bounded_memory_only_while_enabled() {
 
 #[test]
 fn replace_unused_large_blocks_within_one_limit() {
+    ThreadCache::set_large_limit(4 << 20);
     let (initial_bytes, _cache) = (ALLOCATED_BYTES.get(), ThreadCache::enable_large_blocks());
     let allocate_buffers = |size_bytes, count| black_box(vec![vec![1u8; size_bytes]; count]);
     drop(allocate_buffers(256 << 10, 40));

@@ -27,6 +27,10 @@ const HUGE_PAGE_MEMORY_BYTES_PER_WORKER: usize = 256 << 20;
 const COLLAPSE_MEMORY_DIVISOR: usize = 16;
 /// With a smaller budget the node uses no huge pages, not even for its write buffers.
 const MIN_COLLAPSE_BUDGET_BYTES: usize = 16 << 20;
+/// The freed blocks above 1 KiB that each worker and background thread keeps for reuse, about 15 MiB for one worker.
+const THREAD_CACHE_BYTES: usize = 4 << 20;
+/// With a lower limit per worker, threads keep none.
+const MIN_THREAD_CACHE_MEMORY_BYTES: usize = 448 << 20;
 /// Shares of the remaining memory. At worst five write buffers and twice the retained log exist at once. The pool has
 /// what they and the cache leave.
 const LARGE_MEMORY_DIVISORS: MemoryDivisors = MemoryDivisors { cache: 4, buffer: 16, retained_log: 8 };
@@ -164,8 +168,15 @@ fn can_afford_huge_page_heap(config: &NodeConfig) -> bool {
     read_memory_limit(config.memory_mib) >= MIN_HUGE_PAGE_MEMORY_BYTES + worker_bytes
 }
 
-/// Affects the whole process.
+fn compute_thread_cache_bytes(limit_bytes: usize, worker_count: usize) -> usize {
+    if limit_bytes / worker_count >= MIN_THREAD_CACHE_MEMORY_BYTES { THREAD_CACHE_BYTES } else { 0 }
+}
+
+/// Affects the whole process. Call it before the node's threads start.
 pub(crate) fn configure_allocator(config: &NodeConfig) {
+    let cache_bytes =
+        compute_thread_cache_bytes(read_memory_limit(config.memory_mib), compute_worker_count(config));
+    zonemeta_memory::ThreadCache::set_large_limit(cache_bytes);
     if can_afford_huge_page_heap(config) {
         return;
     }
@@ -260,6 +271,13 @@ mod tests {
     fn build_limited_config(memory_mib: usize) -> NodeConfig {
         let config = NodeConfig::new(zonemeta_protocol::NodeId(1), "data".into(), String::new(), Vec::new());
         NodeConfig { memory_mib: Some(memory_mib), ..config }
+    }
+
+    #[test]
+    fn cache_large_blocks_only_with_ample_memory_per_worker() {
+        let sizes = [(128, 1), (512, 1), (512, 4), (4096, 4)]
+            .map(|(limit_mib, worker_count)| compute_thread_cache_bytes(limit_mib << 20, worker_count) >> 20);
+        assert_eq!(sizes, [0, 4, 0, 4]);
     }
 
     #[test]
