@@ -51,3 +51,6 @@ The kernel's network code takes 25% of that core, or 10 µs per operation, and n
 | Delayed acknowledgements, whose timers run on the node's core | 1.5% | The client acknowledges each response itself | It only moves work between the cores of one machine, and adds packets |
 
 The load generator takes 46 µs per operation at that rate. The driver's reads and writes take a quarter of it in the kernel, and the cold state of 1,800 clients most of the rest.
+
+Waking a generator's idle thread is also charged to the node's send. That takes about 1 µs on this machine, and [8 µs on an AMD EPYC](latency-tail.md#where-the-time-goes). As an experiment, the generator's threads slept for 400 µs before
+each blocking `epoll_wait`, so that most responses woke nobody. In one run of each at 6,000 operations/s per core, the notification fell from 1.4 to 0.8% of a survivor's core. That changes the benchmark, and makes no node faster.
