@@ -65,6 +65,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Liveness and leases](liveness.md)
 - [The shared log](log.md)
 - [Space, splits and hot ranges in a long outage](long-outage.md)
+- [The longest client delay](longest-delays.md)
 - [Moving and removing replicas](moves.md)
 - [Scaling a node with its cores](multi-core.md)
 - [The waits that remain](necessary-waits.md)
@@ -81,6 +82,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [One verdict on a node's health](one-health-verdict.md)
 - [A send window for each peer link](peer-send-window.md)
 - [The planner](planner.md)
+- [A profile-guided build](profile-guided-build.md)
 - [Promise check](promise-check.md)
 - [The proxy](proxy.md)
 - [Recovering a lost quorum](quorum-recovery.md)
@@ -89,6 +91,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [`admin recover` took silence for destruction](recovery-fences.md)
 - [Catch-up by changed rows](recovery.md)
 - [The checks before release 0.4.0](release-0.4.0.md)
+- [The replication cycle](replication-cycle.md)
 - [CPU per request](request-cpu.md)
 - [The memory of requests](request-memory.md)
 - [One memory pool](memory-pool.md)
@@ -109,6 +112,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Splits](splits.md)
 - [A tag edit that undoes a relocation](stale-edits.md)
 - [Staying writable after a second failure](standbys.md)
+- [Processor time of the engine and the read path](storage-cpu.md)
 - [Many gRPC calls on one stream](streaming-grpc.md)
 - [The structure review before 0.1.0](structure-review.md)
 - [Two reviews of the structure of 0.4.0](structure-review-0.4.0.md)
@@ -121,6 +125,8 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [An independent trial of tenants, diagnosis, containers and clients](operations-trial.md)
 - [Text in records](text-records.md)
 - [Where the time goes on nine nodes](time-nine-nodes.md)
+- [Where the time goes on 600 nodes](time-600-nodes.md)
+- [TLS records outside rustls](tls-records.md)
 - [Transport and threads](transport.md)
 - [Typed states for a replica's data and a follower's progress](typed-states.md)
 - [Uncached reads: direct I/O and io_uring](uncached-reads.md)
@@ -128,3 +134,5 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Usage and quotas](usage-and-quotas.md)
 - [Versions across bucket recreation](versions.md)
 - [Assigning shards to workers](worker-assignment.md)
+- [The worker's time outside the engine](worker-cpu.md)
+- [What survivors do when a zone returns](zone-return.md)
