@@ -44,7 +44,8 @@ Together they save about 5% of a survivor's processor time.
 Copying a value only for the row that the scan reaches took the cursor's moves from 0.8 to 0.6%, which the total did not show. Those are single runs on three nodes.
 
 The threads' blocks add 11 to 16 MiB. An independent model-run test found that a node with `memory_mib = 128` then peaked at 129 MiB, against 117 to 120 before, so they now need 448 MiB per worker.
-With them still enabled, no node died in `scripts/check-memory --memory-mib 384 --duration-s 3`.
+Without them, that test peaked at 102 MiB beside a node of the earlier code with 116, in one run. With them, no node died in `scripts/check-memory --memory-mib 384 --duration-s 3`,
+but no `delete_bucket` succeeded within the 3 s on its three cores.
 
 ## A cache of first pages
 

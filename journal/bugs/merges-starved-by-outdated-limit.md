@@ -28,8 +28,9 @@ A flush and the first merge of its rows take about 1.5 times the log, so merges 
 | After | 0 | 38 | 0 to 116 | Met |
 | After | 1 | 29 | 0 to 115 | Met |
 | After | 2 | 36 | 0 to 122 | Met |
+| After, at `00f7ab53` | 0 | 25 | 0 to 114 | Met |
 
-**Cost.** The budget now always meets the disk's limit once, which raises the p99 of those windows from about 20 to between 29 and 38 ms. At this rate the disk cannot carry a second tier of merges,
+**Cost.** The budget now always meets the disk's limit once, which raises the p99 of those windows from about 20 to between 25 and 38 ms. At this rate the disk cannot carry a second tier of merges,
 so the rate does not last beyond a few minutes.
 
 **Test.** `pass_an_outdated_limit_that_starves_merges`.
