@@ -44,9 +44,11 @@ impl TlsStream {
 
     /// Requires a flush since the last write. Appends the decrypted bytes that no read has returned to `plaintext`.
     pub fn into_parts(self, plaintext: &mut Vec<u8>) -> io::Result<(TcpStream, Box<RecordLayer>)> {
+        // The alert that has answered it may be unwritten.
+        self.read_error.map_or(Ok(()), Err)?;
         assert!(self.unwritten_records.is_empty(), "the stream was not flushed");
         plaintext.extend_from_slice(&self.plaintext[self.read_bytes..]);
-        self.read_error.map_or(Ok((self.socket, self.records)), Err)
+        Ok((self.socket, self.records))
     }
 
     /// Ends the sending direction without `close_notify`. The write does not wait, because another task may be waiting to write.

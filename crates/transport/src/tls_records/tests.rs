@@ -267,6 +267,22 @@ async fn answer_an_invalid_record_with_a_fatal_alert() {
 }
 
 #[tokio::test]
+async fn return_the_read_error_from_into_parts_if_its_alert_is_unwritten() {
+    let ((client, server), (dialed, accepted)) = (build_configs(SUITES[0]), connect_sockets().await);
+    let streams = tokio::try_join!(connect_tls(dialed, client.into()), accept_tls(accepted, server.into()));
+    let ((client, _), (mut server, _)) = streams.unwrap();
+    let ((mut socket, mut layer), mut records) = (client.into_parts(&mut Vec::new()).unwrap(), Vec::new());
+    layer.encrypt_bytes(b"a", &mut records).unwrap();
+    records.extend([23, 3, 3, 0, 0]);
+    socket.write_all(&records).await.unwrap();
+    // Every write then fails, as after a reset.
+    server.socket.shutdown().await.unwrap();
+    assert_eq!(server.read_u8().await.unwrap(), b'a');
+    let error: Error = server.into_parts(&mut Vec::new()).err().unwrap().downcast().unwrap();
+    assert_eq!(error, Error::DecryptError);
+}
+
+#[tokio::test]
 async fn send_the_alert_of_a_failed_handshake() {
     let ((client, _), (_, server)) = (build_configs(SUITES[0]), build_configs(SUITES[1]));
     let (dialed, accepted) = connect_sockets().await;
