@@ -39,7 +39,8 @@ pub fn plan_initial_map(
     validate_range("shards_per_node", shards_per_node, 1, SLOT_COUNT as usize / nodes.len())?;
     let mut nodes = nodes.to_vec();
     nodes.sort_by_key(|node| node.id);
-    let zones = zones::group_by_zone(&nodes);
+    let mut zones = zones::group_by_zone(&nodes);
+    zones.iter_mut().for_each(|zone| zones::interleave_hosts(&nodes, zone));
     let shard_count = nodes.len() * shards_per_node;
 
     let copysets = copysets::choose_copysets(&zones, shard_count);

@@ -36,6 +36,20 @@ pub fn validate_nodes(nodes: &[NodeInfo]) -> Result<(), Error> {
     Ok(())
 }
 
+/// Reorders `zone` so that its hosts take turns. A node shares its shards with neighbors in that order. On one host, those
+/// would all be slow or down together, and the node could not tell that host's queue from its own.
+pub(crate) fn interleave_hosts(nodes: &[NodeInfo], zone: &mut [usize]) {
+    let mut counts_by_host: BTreeMap<&str, usize> = BTreeMap::new();
+    let mut ranked_nodes = Vec::new();
+    for &node_index in &*zone {
+        let count = counts_by_host.entry(nodes[node_index].get_host()).or_default();
+        ranked_nodes.push((*count, node_index));
+        *count += 1;
+    }
+    ranked_nodes.sort_unstable();
+    zone.iter_mut().zip(ranked_nodes).for_each(|(entry, (_, node_index))| *entry = node_index);
+}
+
 /// Returns the node indexes of each zone, in the order of zone names.
 pub(crate) fn group_by_zone(nodes: &[NodeInfo]) -> Vec<Vec<usize>> {
     let mut zones: BTreeMap<&str, Vec<usize>> = BTreeMap::new();

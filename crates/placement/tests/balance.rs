@@ -200,3 +200,19 @@ fn invalid_topologies_are_rejected() {
         assert!(plan_initial_map(ClusterId(1), &build_nodes(zone_sizes), shards_per_node).is_err());
     }
 }
+
+#[test]
+fn spread_peers_over_hosts_that_run_consecutive_nodes() {
+    let mut nodes = build_nodes([60; 3]);
+    for (index, node) in nodes.iter_mut().enumerate() {
+        node.address = format!("host{}:{}", index / 5, 7400 + index % 5);
+    }
+    let map = plan_initial_map(ClusterId(1), &nodes, 16).unwrap();
+    assert_eq!(map.controller.nodes, [1, 61, 121].map(NodeId));
+    for node in &map.nodes {
+        let shards = map.shards.iter().filter(|shard| shard.nodes.contains(&node.id));
+        let peers = shards.flat_map(|shard| &shard.nodes).filter(|&&id| id != node.id);
+        let hosts = BTreeSet::from_iter(peers.map(|&id| map.find_node(id).unwrap().get_host()));
+        assert_eq!(hosts.len(), 8, "node_id={}", node.id);
+    }
+}

@@ -53,8 +53,7 @@ impl FailureDomains {
 impl ClusterMap {
     /// Returns the zone, and the node's setting or else the host of its address.
     pub fn get_failure_domain<'a>(&'a self, node: &'a NodeInfo) -> (&'a str, &'a str) {
-        let get_host = || node.address.rsplit_once(':').map_or(&*node.address, |(host, _)| host);
-        (&node.zone, self.failure_domains.find_name(node.id).unwrap_or_else(get_host))
+        (&node.zone, self.failure_domains.find_name(node.id).unwrap_or_else(|| node.get_host()))
     }
 
     /// False if the map lacks either node.
@@ -70,7 +69,8 @@ impl ClusterMap {
     }
 
     /// Iterates over the other nodes of `node`'s zone in the cyclic order of IDs, those of its own failure domain last.
-    /// The n-th of a domain's consecutive nodes starts n nodes later, so that they do not all prefer the same ones.
+    /// The n-th of a domain's consecutive nodes first takes the n-th of each further group of that size. The nodes of one
+    /// domain then prefer different ones, and those are their neighbors in the ring of the initial map.
     pub fn iter_zone_neighbors<'a>(&'a self, node: &'a NodeInfo) -> impl Iterator<Item = &'a NodeInfo> {
         let (lower, higher) = self.nodes.split_at(self.nodes.partition_point(|other| other.id < node.id));
         let others =
@@ -78,8 +78,13 @@ impl ClusterMap {
         let domain = self.get_failure_domain(node);
         let is_colocated = move |other: &&NodeInfo| self.get_failure_domain(other) == domain;
         let offset = others.clone().rev().take_while(is_colocated).count();
+        let stride = offset + 1 + others.clone().take_while(is_colocated).count();
         let independent = others.clone().filter(move |other| !is_colocated(other));
-        independent.clone().skip(offset).chain(independent.take(offset)).chain(others.filter(is_colocated))
+        // An empty column would cost a pass over the zone.
+        let column_count = independent.clone().take(stride).count();
+        let columns = (offset..column_count).chain(0..offset.min(column_count));
+        let iter_column = move |column| independent.clone().skip(column).step_by(stride);
+        columns.flat_map(iter_column).chain(others.filter(is_colocated))
     }
 }
 
@@ -96,7 +101,7 @@ mod tests {
         let list_neighbors = |map: &ClusterMap, index: usize| {
             Vec::from_iter(map.iter_zone_neighbors(&map.nodes[index]).map(|node| node.id.0))
         };
-        assert_eq!([0, 1].map(|index| list_neighbors(&map, index)), [[3, 4, 5, 2], [4, 5, 3, 1]]);
+        assert_eq!([0, 1].map(|index| list_neighbors(&map, index)), [[3, 5, 4, 2], [4, 3, 5, 1]]);
         for (version, id) in [(2, 1), (3, 3)] {
             map.failure_domains.insert_change(version, NodeId(id), Some("rack".to_owned()));
         }

@@ -22,6 +22,11 @@ pub struct NodeInfo {
 }
 
 impl NodeInfo {
+    /// Returns `address` without its port.
+    pub fn get_host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    }
+
     pub fn validate(&self) -> Result<(), Error> {
         let NodeInfo { id, zone, address } = self;
         validate_range("nodes.id", id.0, 1, u16::MAX)?;
