@@ -48,25 +48,28 @@ impl Worker {
     /// Messages stay queued while their path is congested, their peer has just had a frame, and they are few. An
     /// election does not wait.
     pub(super) fn send_due_frames(&mut self) {
-        let now = self.context.now.monotonic;
-        let mut delayed = Vec::new();
+        let (mut delayed_peers, view) = (Vec::new(), &self.context.view);
         self.pacing.release_at = None;
-        for peer in self.context.view.peers.iter().filter(|peer| !peer.queueing_delay.is_zero()) {
-            let Some(&sent_at) = self.frame_sent_at.get(&peer.node_id) else { continue };
-            let release_at = sent_at + compute_frame_interval(&self.context.view, peer);
-            let messages = &mut self.context.messages;
-            if now < release_at && can_delay_messages(messages, peer.node_id) {
-                delayed.extend(messages.extract_if(.., |(to, _)| *to == peer.node_id));
+        self.context.messages.sort_by_key(|&(to, _)| to);
+        for messages in self.context.messages.chunk_by(|first, second| first.0 == second.0) {
+            if let Some(peer) = view.find_peer(messages[0].0).filter(|peer| !peer.queueing_delay.is_zero())
+                && let Some(&sent_at) = self.frame_sent_at.get(&peer.node_id)
+                && let release_at = sent_at + compute_frame_interval(view, peer)
+                && self.context.now.monotonic < release_at
+                && can_delay_messages(messages)
+            {
+                delayed_peers.push(peer.node_id);
                 self.pacing.schedule_release(release_at);
             }
         }
+        let mut delayed = Vec::from_iter(self.context.messages.extract_if(.., |(to, _)| delayed_peers.contains(to)));
         self.send_frames();
         self.context.messages.append(&mut delayed);
     }
 }
 
-fn can_delay_messages(messages: &[(NodeId, ShardMessage)], peer_id: NodeId) -> bool {
-    let mut messages = messages.iter().filter(|(to, _)| *to == peer_id).map(|(_, message)| message);
-    (1..MAX_DELAYED_BYTES).contains(&messages.clone().map(ShardMessage::estimate_size_bytes).sum::<usize>())
+fn can_delay_messages(messages: &[(NodeId, ShardMessage)]) -> bool {
+    let mut messages = messages.iter().map(|(_, message)| message);
+    messages.clone().map(ShardMessage::estimate_size_bytes).sum::<usize>() < MAX_DELAYED_BYTES
         && !messages.any(ShardMessage::is_part_of_election)
 }
