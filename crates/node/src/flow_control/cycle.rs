@@ -25,6 +25,8 @@ pub(crate) struct Batching {
     message_count: usize,
     /// Set by the host from its processor load.
     pub requested_interval: Duration,
+    /// Set from the network's queueing delay, and at most `requested_interval`. Log writes and responses keep it too.
+    pub min_interval: Duration,
     frames_due_at: MonotonicTime,
     /// `None` from a sync until the next responses, which include its acknowledgements.
     responses_due_at: Option<MonotonicTime>,
@@ -53,7 +55,8 @@ impl Batching {
 
     fn get_log_interval(&self) -> Duration {
         let min_interval = if self.is_log_shared { MIN_SHARED_LOG_INTERVAL } else { MIN_BUSY_LOG_INTERVAL };
-        self.get_interval(min_interval).min(min_interval).max(self.requested_interval / LOG_WRITES_PER_CYCLE)
+        let cycle_part = (self.requested_interval / LOG_WRITES_PER_CYCLE).max(self.min_interval);
+        self.get_interval(min_interval).min(min_interval).max(cycle_part)
     }
 
     /// Whether a cycle is longer than the interval between log writes. Otherwise each sync starts a cycle.
@@ -161,6 +164,12 @@ mod tests {
             }
         }
         assert_eq!(counts, [10, 30, 30]);
+    }
+
+    #[test]
+    fn space_log_writes_by_min_interval() {
+        let mut batching = Batching { min_interval: Duration::from_millis(8), ..build_loaded_batching() };
+        assert_eq!((0..120).filter(|&time_ms| batching.take_log_slot(convert_ms(time_ms))).count(), 15);
     }
 
     #[test]

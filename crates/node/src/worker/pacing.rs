@@ -7,7 +7,8 @@ use zonemeta_replication::ShardMessage;
 
 use super::Worker;
 use crate::flow_control::{
-    LoadEstimator, compute_cycle_interval, compute_frame_interval, compute_request_interval_ms,
+    LoadEstimator, compute_cycle_interval, compute_frame_interval, compute_min_interval,
+    compute_request_interval_ms, compute_wakeup_interval,
 };
 
 #[derive(Default)]
@@ -36,13 +37,19 @@ impl Worker {
             .publish_load(self.index, self.pacing.load.record_sample(now, runnable_time));
         self.effect_buffer.bulk_reads.set_load(load);
         self.pacing.node_load = load;
-        self.batching.requested_interval = compute_cycle_interval(load);
+        self.batching.min_interval = compute_min_interval(&self.context.view);
+        self.batching.requested_interval = compute_cycle_interval(load).max(self.batching.min_interval);
         self.effect_buffer.request_interval_ms = compute_request_interval_ms(load, &self.context.view);
     }
 
     /// Returns the [`zonemeta_protocol::Response::request_interval_ms`] of this worker's responses.
     pub fn get_request_interval_ms(&self) -> u8 {
         self.effect_buffer.request_interval_ms
+    }
+
+    /// Returns how long the host sleeps after a round that leaves no work, so that the inputs of that time share a wakeup.
+    pub fn get_wakeup_interval(&self) -> Duration {
+        compute_wakeup_interval(self.batching.min_interval)
     }
 
     /// Messages stay queued while their path is congested, their peer has just had a frame, and they are few. An
@@ -62,7 +69,8 @@ impl Worker {
                 self.pacing.schedule_release(release_at);
             }
         }
-        let mut delayed = Vec::from_iter(self.context.messages.extract_if(.., |(to, _)| delayed_peers.contains(to)));
+        let mut delayed =
+            Vec::from_iter(self.context.messages.extract_if(.., |(to, _)| delayed_peers.contains(to)));
         self.send_frames();
         self.context.messages.append(&mut delayed);
     }

@@ -29,6 +29,8 @@ pub(crate) struct EventLoop {
     inputs: NetworkInputs,
     pub clients: ClientConnections,
     pub peers: PeerConnections,
+    /// See [`zonemeta_node::Worker::get_wakeup_interval`].
+    pub wakeup_interval: Duration,
     sweep_at: MonotonicTime,
     /// The time of creation, plus the duration of every wait for events.
     awake_time_origin: MonotonicTime,
@@ -41,6 +43,7 @@ impl EventLoop {
             inputs: NetworkInputs::default(),
             clients: ClientConnections::new(host.clone(), worker_index),
             peers: PeerConnections::new(host.clone(), worker_index, handshakes),
+            wakeup_interval: Duration::ZERO,
             sweep_at: MonotonicTime::default(),
             awake_time_origin: read_monotonic_clock(),
             host,
@@ -109,7 +112,13 @@ impl EventLoop {
             && !self.peers.has_readable_socket()
             && started_at < deadline
             && inbox.start_wait();
-        let events = self.poller.wait_for_events(should_wait.then_some(deadline))?;
+        let mut wait_deadline = should_wait.then_some(deadline);
+        if should_wait && !self.wakeup_interval.is_zero() {
+            inbox.finish_wait();
+            std::thread::sleep(self.wakeup_interval.min(deadline - started_at));
+            wait_deadline = wait_deadline.filter(|_| read_monotonic_clock() < deadline && inbox.start_wait());
+        }
+        let events = self.poller.wait_for_events(wait_deadline)?;
         inbox.finish_wait();
         if should_wait {
             self.awake_time_origin = self.awake_time_origin + (read_monotonic_clock() - started_at);

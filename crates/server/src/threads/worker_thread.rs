@@ -154,6 +154,7 @@ impl WorkerDriver {
                 let runnable_time = self.runnable_clock.read_time(self.event_loop.get_awake_time(now));
                 self.worker.record_runnable_time(now, runnable_time);
                 self.event_loop.clients.set_max_delay(self.worker.get_request_interval_ms());
+                self.event_loop.wakeup_interval = self.worker.get_wakeup_interval();
             }
         }
     }
