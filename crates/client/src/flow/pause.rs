@@ -13,17 +13,33 @@ const SHARED_DELAY_FACTOR: u32 = 4;
 /// A pause lasts this many times the queueing delay, so the requests fall as the queue grows.
 const PAUSE_PER_QUEUEING_DELAY: u32 = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(4);
+/// Reports extend a pause of the longest duration until this long after the late answer, because they may be stale.
+const MAX_EXTENDED_PAUSE: Duration = Duration::from_secs(30);
 
 /// Follows a late answer, and each further request until an answer is timely.
 #[derive(Default)]
 pub(crate) struct Pause {
     duration: Duration,
     ends_at: MonotonicTime,
+    answered_at: MonotonicTime,
 }
 
 impl Pause {
     pub fn is_active(&self, now: MonotonicTime) -> bool {
         now < self.ends_at
+    }
+
+    /// Whether the node's queue is so long that TCP retransmits each request and each response. One request per client
+    /// and pause can then sustain it.
+    pub fn is_severe(&self, now: MonotonicTime) -> bool {
+        self.duration == MAX_PAUSE && self.is_active(now)
+    }
+
+    /// Call when the node is reported as congested. Its peers measure the queue, so no request has to.
+    pub fn record_report(&mut self, now: MonotonicTime) {
+        if self.duration == MAX_PAUSE {
+            self.ends_at = self.ends_at.max((now + MAX_PAUSE).min(self.answered_at + MAX_EXTENDED_PAUSE));
+        }
     }
 
     pub fn record_request(&mut self, now: MonotonicTime) {
@@ -43,7 +59,7 @@ impl Pause {
             && queueing_delay > MAX_TIMELY_DELAY.max(SHARED_DELAY_FACTOR * shared_delay);
         self.duration =
             if is_late { MAX_PAUSE.min(PAUSE_PER_QUEUEING_DELAY * queueing_delay) } else { Duration::ZERO };
-        self.ends_at = now + self.duration;
+        (self.answered_at, self.ends_at) = (now, now + self.duration);
     }
 }
 
@@ -70,6 +86,19 @@ mod tests {
         record_answer(&mut pause, 1010, [5, 0, 36]);
         pause.record_request(build_time(1010));
         assert!(!pause.is_active(build_time(1010)));
+    }
+
+    #[test]
+    fn extend_only_the_longest_pause_by_reports_and_for_a_limited_time() {
+        for (delay_ms, report_count, expected_end_ms) in
+            [(100, 10, 800), (900, 10, 13_000), (900, 60, 30_000)]
+        {
+            let mut pause = Pause::default();
+            record_answer(&mut pause, 0, [delay_ms, 0, 36]);
+            (0..report_count).for_each(|time_s| pause.record_report(build_time(time_s * 1000)));
+            assert_eq!(pause.ends_at, build_time(expected_end_ms), "delay_ms={delay_ms}");
+            assert_eq!(pause.is_severe(build_time(500)), delay_ms == 900);
+        }
     }
 
     #[test]

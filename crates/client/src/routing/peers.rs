@@ -193,7 +193,10 @@ impl Peers {
     /// Pings the peer, unless a ping is unanswered or it is too early.
     pub fn probe_peer(&mut self, core_context: &mut CoreContext, index: PeerIndex) {
         self.allow_reconnect(core_context, index);
-        // A ping costs a congested node as much as a request, so it counts like a relayed one.
+        // A ping costs a congested node as much as a request, so it obeys a severe pause and counts like a relayed one.
+        if self[index].established_at.is_some() && self[index].pause.is_severe(core_context.now.monotonic) {
+            return;
+        }
         if let Some(remaining_count) = self[index].pending_relay_count.checked_sub(1) {
             self[index].pending_relay_count = remaining_count;
             return;

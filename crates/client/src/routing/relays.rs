@@ -24,8 +24,10 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 impl Router {
     pub(super) fn record_congested_node(&mut self, node_id: NodeId) {
         if let Some(peer) = self.routes.find_node_peer(node_id) {
-            self.peers[peer].pending_relay_count = RELAYED_CALLS_PER_REPORT;
-            self.peers[peer].congested_until = self.get_time() + REPORT_LIFETIME;
+            let (now, state) = (self.get_time(), &mut self.peers[peer]);
+            state.pending_relay_count = RELAYED_CALLS_PER_REPORT;
+            state.congested_until = now + REPORT_LIFETIME;
+            state.pause.record_report(now);
         }
     }
 
@@ -41,14 +43,17 @@ impl Router {
             state.pending_relay_count.checked_sub(1).or(state.pause.is_active(now).then_some(0))?;
         let route = self.routes.find_route(route_key).filter(|_| matches!(route_key, RouteKey::Shard(_)))?;
         self.peers[peer].pending_relay_count = remaining_count;
+        let is_uncongested =
+            |member| self.peers[member].congested_until <= now && !self.peers[member].pause.is_active(now);
+        // A call that cannot fail at once must go somewhere, and a short queue is better than a severe one.
+        let is_severe = |member| self.peers[member].pause.is_severe(now);
         let members = route.members.iter().copied().filter(|&member| {
             member != peer
-                && self.peers[member].congested_until <= now
-                && !self.peers[member].pause.is_active(now)
                 && !self.peers.is_suspect(member)
+                && (is_uncongested(member) || is_severe(peer) && !is_severe(member))
         });
         // The other zone may have failed without this client's knowledge.
-        members.max_by_key(|&member| self.peers.get_zone_answer_time(member))
+        members.max_by_key(|&member| (is_uncongested(member), self.peers.get_zone_answer_time(member)))
     }
 
     /// Returns whether `peer` should pass the request on to a leader that only this client cannot reach. A leader
