@@ -47,6 +47,7 @@ pub struct Harness {
     pub resolution_count: u32,
     /// Reported with every answer.
     pub congested_node: Option<NodeId>,
+    pub request_interval_ms: u8,
     pub requests: VecDeque<Sent>,
     pub results: VecDeque<(Result<Output, Error>, AttemptCounts)>,
     pub last_finished_id: Option<zonemeta_client::OperationId>,
@@ -65,6 +66,7 @@ impl Harness {
             resolved_proxies: Vec::new(),
             resolution_count: 0,
             congested_node: None,
+            request_interval_ms: 0,
             requests: VecDeque::new(),
             results: VecDeque::new(),
             last_finished_id: None,
@@ -100,8 +102,11 @@ impl Harness {
 
     /// The answer to a relayed request comes from node 1.
     pub fn answer(&mut self, sent: &Sent, result: Result<Reply, Rejection>) {
-        let mut response =
-            Response { congested_node: self.congested_node, ..Response::new(sent.request.id, result) };
+        let mut response = Response {
+            congested_node: self.congested_node,
+            request_interval_ms: self.request_interval_ms,
+            ..Response::new(sent.request.id, result)
+        };
         if let (true, RequestBody::Shard(shard_id, _)) = (sent.is_relayed, &sent.request.body) {
             response.leader_hints = [(*shard_id, Some(NodeId(1)))].into();
         }

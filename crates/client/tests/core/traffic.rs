@@ -160,6 +160,39 @@ fn relay_through_followers_while_any_node_reports_the_leader_congested() {
     assert_eq!([(); 6].map(|()| read_shard(&mut harness, 1)), [true, true, true, true, false, false]);
 }
 
+/// Node 1 answers one request after 600 ms.
+#[test]
+fn avoid_severely_congested_leader_while_reports_continue() {
+    let mut harness = Harness::new_large();
+    harness.run_reads(&[1, 2, 3, 4], 100, |_| 0);
+    harness.submit(build_shard_read(1));
+    let late = harness.take_any_request();
+    harness.advance_time(600);
+    harness.request_interval_ms = 36;
+    harness.answer(&late, NOT_FOUND);
+    harness.request_interval_ms = 0;
+    harness.answer_live_nodes();
+    harness.results.clear();
+    let count_direct_reads = |harness: &mut Harness| {
+        let direct_count = std::cell::Cell::new(0);
+        let failure_count = harness.run_reads(&[1], 10, |sent| {
+            direct_count.set(direct_count.get() + u32::from(sent.node == 1));
+            0
+        });
+        assert_eq!(failure_count, 0);
+        direct_count.get()
+    };
+    for _ in 0..20 {
+        harness.advance_time(1000);
+        harness.congested_node = Some(NodeId(1));
+        assert_eq!(harness.run_reads(&[10], 1, |_| 0), 0);
+        harness.congested_node = None;
+        assert_eq!(count_direct_reads(&mut harness), 0, "now_ms={}", harness.now_ms);
+    }
+    harness.advance_time(4000);
+    assert_eq!(count_direct_reads(&mut harness), 10);
+}
+
 #[test]
 fn serve_other_shards_while_one_node_is_slow() {
     let mut harness = Harness::new_large();
