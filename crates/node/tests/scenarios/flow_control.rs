@@ -93,10 +93,11 @@ fn space_frames_only_on_a_congested_path_and_only_while_it_is_congested() {
             appends.map(|header| header.sent_at).collect::<std::collections::BTreeSet<_>>().len()
         })
     };
-    let counts = [0, 10, 0].map(&mut count_frames);
-    let [before, [healthy_count, congested_count], after] = counts;
-    assert!(before.into_iter().chain(after).chain([healthy_count]).all(|count| count > 200), "{counts:?}");
-    assert!((20..=35).contains(&congested_count), "{counts:?}");
+    let counts = [0, 10, 30, 0].map(&mut count_frames);
+    let [before, short_queue, [healthy_count, congested_count], after] = counts;
+    let unpaced_counts = [before, short_queue, after].into_iter().flatten().chain([healthy_count]);
+    assert!(unpaced_counts.min() > Some(200), "{counts:?}");
+    assert!((10..=20).contains(&congested_count), "{counts:?}");
     cluster.assert_recovery();
 }
 
