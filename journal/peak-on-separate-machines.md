@@ -12,7 +12,7 @@ A cluster of four small machines first checks the procedure.
 
 ## 600 nodes, first run
 
-Commit `741c87d` with TLS: 600 nodes on 120 machines of 4 cores, and 3,000 direct clients on 60 more, at 1,000,000 operations/s on 5,000 new buckets. No machine was left out.
+Commit `741c87d` with TLS ([timeline](../docs/zone-loss-600-nodes.svg)): 600 nodes on 120 machines of 4 cores, and 3,000 direct clients on 60 more, at 1,000,000 operations/s on 5,000 new buckets. No machine was left out.
 Zone a was cut off from about second 32 to 51, and zone b from 107 to 126. The history had no violation.
 
 | Seconds | Failed operations, all processes | The median process | The worst | Processes of 120 above 0.1% |

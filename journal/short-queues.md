@@ -41,7 +41,7 @@ This build also has the [divided cycle](replication-cycle.md). The cells are as 
 | With two, and the sleep | 36; 262 | 4.70; 4.41 | 0.85; 0.55 | 99.3; 80.1 |
 | A cycle of up to 8 ms with one log write | 35; 264 | 4.78; 4.49 | 0.76; 0.58 | 99.1; 77.4 |
 
-The choice combines the last two rows, as the last row of the first table did. **It lowers latency and frees processor time, but saves no packet on 600 nodes**: without a fault, the node's acknowledgements fell from 0.8 to 0.3 per request, and frames rose by more.
+The choice combines the last two rows, as the last row of the first table did. **It lowers latency and frees processor time, but saves no packet on 600 nodes**: without a fault, the node's acknowledgements fell from 0.83 to 0.15 per request between two clusters, and peer packets rose from 0.5 to 1.3.
 With a zone down the queues are 40 to 60 ms long, so the spacing is as before. The sleep was the best variant of three runs in the clients' p99 or in success, each time by little. It let a saturated machine carry 4% more packets in both runs on 600 nodes.
 
 ## What failed, and wrong guesses
