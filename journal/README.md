@@ -103,6 +103,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Surviving a zone's loss while a node is down](same-zone-standbys.md)
 - [Scripted scenario tests](scenario-tests.md)
 - [The seeds of release 0.4.0](seeds-0.4.0.md)
+- [Intervals behind a short network queue](short-queues.md)
 - [Recoveries in the simulator](simulated-recovery.md)
 - [The simulator](simulator.md)
 - [Sizing for 30 and 100 billion objects](sizing.md)

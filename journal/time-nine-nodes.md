@@ -51,3 +51,20 @@ on an Intel Xeon (model 207), which is faster than the AMD EPYC of the other run
 
 **The last were last because they had more work.** During the repair, snapshots take 4 to 8% of a survivor's core, and the busiest survivors run at 98%. No leader returned until the last shard was repaired,
 so they carried their extra load throughout.
+
+## `zone-loss.toml` at 40,000
+
+Nine nodes on an idle AMD EPYC machine, in `release` builds that alternated, with `--sample-keys 16`. The host stole at most 2 s per run. `922c3be3` has the [fix for starved merges](bugs/merges-starved-by-outdated-limit.md)
+and the [new cycle](replication-cycle.md). Each p99 is the worst window's from 2 s after the loss, for writes and lookups. The last column is a run of `peak.toml` for 15 s that followed.
+
+| Lost zone | Build | Missed windows | p99, ms | Writable, s | Busiest disk, MiB/s of 32 | µs per operation | `peak.toml`: p99, ms |
+|--:|---|--:|---|--:|--:|--:|---|
+| 0 | `13044570` | 22 | **57; 52** | 0.72 | 28 | 17.4 | 9.5; 8.6 |
+| | `922c3be3` | 0 | 46; 38 | 0.66 | 28 | 17.3 | 9.2; 8.0 |
+| 1 | `13044570` | 15 | **64; 61** | 0.67 | 28 | 17.4 | 9.3; 8.4 |
+| | `922c3be3` | 0 | 37; 35 | 0.65 | 28 | 17.3 | 9.8; 8.6 |
+| 2 | `13044570` | 24 | **60; 55** | 0.67 | 27 | 17.4 | 10.0; 9.7 |
+| | `922c3be3` | 5 | **52**; 48 | 0.67 | 27 | 17.4 | 10.2; 9.1 |
+
+Neither build missed the check of merges here. With zones 0 and 2, the new build's worst windows begin near 39 s, and its others have 28 to 43 ms. We did not find what happens then.
+In `peak.toml`, the builds do not differ, and both miss the 5 ms for lookups.
