@@ -71,7 +71,7 @@ Three runs of `hot-range-zone-down.toml --nodes 6` had 56,665, 171,564 and 24,89
 
 ## Third series: `d60a295d`
 
-`production.toml` by the method of the second series, on new images. [The manual](../docs/performance.md#the-production-workload) has the latencies. The host was contended for much of the series:
+`production.toml` by the method of the second series, on new images. [Superseded figures](superseded-figures.md#the-production-workload-before-release-040) has the latencies. The host was contended for much of the series:
 the preload took 521 s, against 242 s in the second. After each run at 9,200 came one at a lower rate, which fell by 1,000 after a miss. Runs are in their order.
 
 | Lost zone | Operations/s per core | Steal time, s | Unsuccessful operations | Outage's median write p99, ms | Busiest survivor: CPU; reads/s; MiB/s read | CPU per operation, µs | Merges | Target |

@@ -68,3 +68,16 @@ lookup took 481 ms.
 | | `f6efe23` | 3 | 40,000 | 69% | 0.68 s | **424; 219** ms | 17 µs | **Missed** in all three; 98.0% success in the worst window |
 | Its first 7 s | 0.1.0 | 3 | 40,000 | 69% | | **56**; 13 ms | | **Missed** in all three |
 | `peak.toml` for 12 s | 0.1.0 | 3 | 9,200 | | | **10.4**; 4.99 ms | 86 µs | Writes miss |
+
+## The production workload before release 0.4.0
+
+Commit `d60a295d`, in [the third series](nine-node-measurements.md#third-series-d60a295d). p99 is that of writes and then lookups.
+
+| Operations/s per core | Lost zone | Host's steal time | Missed windows of 140 | Lowest success ratio | Writable | p99 before the fault | With the zone down | After the return |
+|---|---|---|---|---|---|---|---|---|
+| 9,200 | 1 | 21 s | 0 | 100% | 0.68 s | 22; 20 ms | 42; 39 ms | 46; 42 ms |
+| | 2 | 8 s | **30** | Over 99.99% | 0.63 s | 16; 14 ms | **223; 220** ms | **222; 219** ms |
+| | 0 | 1,525 s | **134** | **56%** | 0.92 s | **729; 680** ms | **Over 1% fail** | **Over 1% fail** |
+| 7,500 | 0 | 907 s | **89** | 99.96% | 0.75 s | **103; 96** ms | **193; 190** ms | **449; 438** ms |
+| 6,500 | 1 | 1 s | 0 | 100% | 0.65 s | 11; 10 ms | 19; 17 ms | 24; 21 ms |
+| | 2 | 670 s | **90** | **68%** | 0.67 s | 11; 10 ms | **124; 118** ms | **Over 1% fail** |

@@ -68,3 +68,50 @@ and the [new cycle](replication-cycle.md). Each p99 is the worst window's from 2
 
 Neither build missed the check of merges here. With zones 0 and 2, the new build's worst windows begin near 39 s, and its others have 28 to 43 ms. We did not find what happens then.
 In `peak.toml`, the builds do not differ, and both miss the 5 ms for lookups.
+
+## After the work on speed
+
+Nine nodes under `scripts/profile-run`. [The manual](../docs/performance.md#the-production-workload) has every run of `cbfba801`. On the EPYC, each zone had a run of 0.4.0 (`dist`, for 105 s) and then three of `cbfba801`
+(profile-guided, at 9,200, 11,500 and 9,200), each build on its own images. The table has the runs that lost zone 1, which are the best of 0.4.0. Shares are the mean of the six survivors in the outage.
+
+| | Limit | 0.4.0, EPYC | After, EPYC | After, EPYC | After, Xeon (`release`) |
+|---|---|---|---|---|---|
+| Operations/s per core | 27,000 | 9,200 | 9,200 | 11,500 | 13,500 |
+| Half; 90%; all shards writable, s | 0.5 | 0.61; 0.65; 0.69 | 0.57; 0.61; 0.66 | 0.59; 0.67; 0.68 | 0.59; 0.62; 0.62 |
+| Half; 90%; all shards repaired, s | | All: 11 | All: 11 | All: 19 | 9; 15; 18 |
+| A create's p50 in the outage, ms | 4.3 | 16 | 11 | 29 | 10 |
+| Worst write p99, ms: before; outage; return | | 16; **50; 68** | 13; 23; 25 | 22; **143; 82** | 12; 24; 29 |
+| The worker computes | | 36% | 25% | 31% | 44% |
+| It sends; it does the receiver's work | | 9; 23% | 9; 23% | 12; 26% | 7; 11% |
+| It receives | | 6% | 6% | 8% | 6% |
+| It calls the disk; other kernel work | | 5; 4% | 6; 4% | 7; 4% | 5; 2% |
+| Other threads | | 8% | 11% | 10% | 11% |
+| Idle; on the busiest survivor | | 10; 8% | 15; 14% | 4; 2% | 15; 14% |
+| A survivor's µs per operation | 24.7 | 65 | 62 | 56 | 42 |
+
+With zones 0 and 2, 0.4.0 had 96 and 90 ms in the outage, and 137 and 147 ms at the return. It missed the check of merges with zones 0 and 1.
+A defect of the script, since fixed, lost the earlier figures of the repair on the EPYC.
+
+On the Xeon, one run met the target at 17,000, with 34 µs per operation on a survivor. One at 20,000 took 31 µs, and had a p99 of 70 ms in the outage and 248 ms after the return.
+That machine is therefore within twice the limit. Release 0.4.0 has not run there on nine nodes.
+
+| Change | Its gain by itself |
+|---|---|
+| [TLS records](tls-records.md) | 4 points of a survivor's core |
+| [The worker](worker-cpu.md) | 2.5 to 4.5 points |
+| [The engine](storage-cpu.md) | About 5% of the processor time |
+| [A profile-guided build](profile-guided-build.md) | 3.7 points |
+| [The cycle](replication-cycle.md) | A fifth of the latency at 13,500 |
+| [The client delay](longest-delays.md) | A lookup's p99 from 60 to 44 ms, at a forced level |
+| [The return](zone-return.md) | Its worst window from 87 to 41 ms |
+
+Most of these rest on one or two six-node runs.
+
+## What stands in the way
+
+- **The kernel.** On the EPYC it takes half of a survivor's core, and user mode a quarter, so no work on the product's code could reach 20,000 there. The largest part is the receiver's work, 15 µs per operation against 5 on the Xeon,
+  probably for waking a generator thread on another virtual core. A generator that sleeps less would hide it. We left the benchmark as it is, because a real network has costs of its own for the node.
+- **Later runs are slower, and we do not know why.** At 9,200 on a quiet host, the outage's median window rose from 20 ms in the third run on the images to 21, 26 and 31 ms, and to 179 ms in the ninth, which was not profiled.
+  The records had grown by about 40% by then, and the largest RSS from 303 to 351 MiB. Merges that lag behind their [lower share](zone-return.md) are another suspect. 0.4.0 had only three runs on its images, and the Xeon five.
+- **The disk.** An operation still takes 0.66 device reads, so at 20,000 the busiest survivor would need about 21,400 of its 24,000 IOPS.
+- **The host.** Its stalls fail operations at any of these rates.
