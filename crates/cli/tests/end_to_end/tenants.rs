@@ -608,9 +608,9 @@ async fn print_the_changes_of_every_granted_bucket_of_a_name() {
     cluster.run_admin("credential update web --bucket own").expect_success();
     cluster.run_admin("credential issue later --output-dir . --bucket own").expect_success();
     for server_index in [0, 1] {
-        for (credentials, expected_count) in
-            [("administrator", 4), ("credential-web", 4), ("credential-later", 1)]
-        {
+        let output = cluster.run_cli("administrator", server_index, "changes own");
+        assert_eq!((output.exit_code, output.stdout.lines().count()), (Some(0), 4), "{output:?}");
+        for (credentials, expected_count) in [("credential-web", 4), ("credential-later", 1)] {
             // A change of a credential takes up to 2 s to reach the server.
             wait_until(|| {
                 let output = cluster.run_cli(credentials, server_index, "changes own");
