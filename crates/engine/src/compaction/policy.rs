@@ -1,6 +1,7 @@
 //! Chooses the next merge.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -272,7 +273,8 @@ impl Planner<'_> {
         self.combine_parts(index, |index| is_due(index).then(|| 0..partitions[index].runs.len()))
     }
 
-    /// Rewrites runs of the table that frees the most space per byte written.
+    /// Rewrites runs of the table that frees the most space per byte written. That includes a run below a damaged one,
+    /// because a repair needs the space of the rows that it has replaced.
     fn plan_unused_merge(&self, allowance_bytes: u64) -> Option<Merge> {
         let tables = self.layout.list_tables();
         let count_unused_bytes =
@@ -281,12 +283,17 @@ impl Planner<'_> {
             return None;
         }
         // The merge of a run reads at least a block.
-        let mut costs = std::collections::BTreeMap::<u64, u64>::new();
-        for run in self.layout.iter_runs() {
-            *costs.entry(run.table.get_id()).or_default() += run.size_bytes + self.options.block_bytes as u64;
+        let (mut costs, mut damaged_table_ids) = (BTreeMap::<u64, u64>::new(), BTreeSet::new());
+        for (index, partition) in self.layout.get_partitions().iter().enumerate() {
+            for Run { table, size_bytes } in &partition.runs {
+                *costs.entry(table.get_id()).or_default() += size_bytes + self.options.block_bytes as u64;
+                damaged_table_ids
+                    .extend(table.has_damage(self.layout.get_bounds(index)).then(|| table.get_id()));
+            }
         }
         let table = &tables
             .values()
+            .filter(|total| !damaged_table_ids.contains(&total.table.get_id()))
             .filter(|total| total.size_bytes <= self.space.spare_bytes && count_unused_bytes(total) > 0)
             .max_by_key(|total| count_unused_bytes(total) * 1000 / costs[&total.table.get_id()])?
             .table;
@@ -296,8 +303,9 @@ impl Planner<'_> {
             let run_index = runs.iter().position(|run| Arc::ptr_eq(&run.table, table))?;
             // Small runs are merged along, because each would otherwise become a file of its own.
             let max_bytes = 2 * runs[run_index].size_bytes + self.options.partition_bytes / 16;
-            let end = (run_index + 1..=runs.len()).rfind(|&end| sum_run_bytes(&runs[..end]) <= max_bytes);
-            self.is_available(index).then(|| end.map_or(run_index..run_index + 1, |end| 0..end))
+            let end = (run_index + 1..=get_mergeable_runs(self.layout, index).len())
+                .rfind(|&end| sum_run_bytes(&runs[..end]) <= max_bytes);
+            (!self.is_busy(index)).then(|| end.map_or(run_index..run_index + 1, |end| 0..end))
         };
         (0..self.layout.get_partitions().len()).find_map(|index| self.combine_parts(index, select_runs))
     }

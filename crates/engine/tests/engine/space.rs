@@ -10,7 +10,9 @@ use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::memory::MemoryFileSystem;
 use zonemeta_storage::{Engine, FileSystem};
 
-use crate::support::{DIRECTORY, finish_background_work, list_rows, open_engine, run_seeds, write_rows};
+use crate::support::{
+    DIRECTORY, finish_background_work, list_range, list_rows, open_engine, run_seeds, write_rows,
+};
 
 fn measure_used_bytes(fs: &MemoryFileSystem) -> u64 {
     let space = fs.get_space(Path::new(DIRECTORY)).unwrap();
@@ -72,6 +74,44 @@ fn reclaim_one_large_row_among_many_small_ones() {
     write_rows(&engine, |builder| builder.delete_row(&encode_key(200)));
     engine.request_early_flush().and_then(|()| finish_background_work(&engine)).unwrap();
     assert!(measure_used_bytes(&fs) < used_bytes - 3900);
+}
+
+/// A lost table damages every partition that it spans, and those partitions share the other tables.
+#[test]
+fn reclaim_replaced_rows_before_their_repair_has_ended() {
+    let fs = MemoryFileSystem::default();
+    let engine = open_engine(&fs).unwrap();
+    put_rows(&engine, 0..5000, 200);
+    engine.set_free_space_target(u64::MAX);
+    engine.flush().and_then(|()| finish_background_work(&engine)).unwrap();
+    let earlier_paths = fs.list_files();
+    put_rows(&engine, 5000..5020, 200);
+    engine.flush().unwrap();
+    let (source, used_bytes) = (open_engine(&fs.copy_image()).unwrap(), measure_used_bytes(&fs));
+    drop(engine);
+    for path in fs.list_files().iter().filter(|path| !earlier_paths.contains(path)) {
+        fs.remove_file(path).unwrap();
+    }
+    let engine = open_engine(&fs).unwrap();
+    engine.set_free_space_target(u64::MAX);
+    // The shards are repaired concurrently, so the replaced rows are spread over all tables.
+    for offset in 0..4 {
+        assert!(!engine.list_damaged_spans().is_empty());
+        for first_byte in (offset..=u8::MAX).step_by(4) {
+            let start = Vec::from_iter((first_byte > 0).then_some(first_byte));
+            let end = first_byte.checked_add(1).map_or(vec![u8::MAX; 100], |next| vec![next]);
+            write_rows(&engine, |builder| {
+                builder.delete_range(&start, &end);
+                for [key, value] in list_range(&source, &start, &end).unwrap() {
+                    builder.put_row(&key, &value);
+                }
+            });
+        }
+        engine.flush().and_then(|()| finish_background_work(&engine)).unwrap();
+        let current_bytes = measure_used_bytes(&fs);
+        assert!(current_bytes < used_bytes * 115 / 100, "{used_bytes} bytes grew to {current_bytes}");
+    }
+    assert_eq!(list_rows(&engine).unwrap(), list_rows(&source).unwrap());
 }
 
 #[test]
