@@ -21,8 +21,6 @@ SCRIPT_NAMES = [
     "faults/staggered_zone_loss_blocks_tail",
     "faults/pending_split_blocks_tail",
     "faults/restart_discards_tail_beside_standbys",
-    "faults/crash_loop_voids_boot_marker",
-    "faults/link_cut_fires_unavailability_alert",
     "faults/tenant_stays_at_isolated_node",
     "faults/new_client_abandons_reachable_node",
     "faults/quota_ignores_known_usage",

@@ -6,7 +6,7 @@ use zonemeta_protocol::DiskId;
 
 /// Keeps a heartbeat within one packet.
 const MAX_WITNESS_COUNT: usize = 24;
-const MAX_HISTORY_LENGTH: usize = 256;
+pub(crate) const MAX_HISTORY_LENGTH: usize = 256;
 
 /// One run of a node on one disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +82,11 @@ pub struct DiskHistory(Vec<Witness>);
 impl DiskHistory {
     pub fn get_latest_start(&self) -> Option<Witness> {
         self.0.last().copied()
+    }
+
+    /// Returns the incarnation that the next start will remove.
+    pub(crate) fn find_next_eviction(&self) -> Option<Incarnation> {
+        (self.0.len() == MAX_HISTORY_LENGTH).then(|| self.0[0].incarnation)
     }
 
     /// Returns the number of the incarnation with `nonce`.

@@ -16,6 +16,7 @@ mod arbiter;
 mod candidates;
 mod confirmations;
 mod departure;
+mod lineage;
 mod link;
 mod starts;
 
@@ -28,8 +29,9 @@ use zonemeta_protocol::{ClusterMap, Feature, MonotonicTime, NodeId};
 use self::arbiter::{Action, Arbiter, Askers, Verdict};
 pub use self::confirmations::{Confirmation, Confirmations};
 use self::departure::{Departure, EXIT_TIMEOUT};
+pub use self::lineage::StoredLineages;
 use self::link::{Link, Phase, Registry};
-pub use self::starts::{ObservedStart, ObservedStarts};
+pub use self::starts::{ObservedStarts, ReportedStart};
 use crate::{DiskHistory, Incarnation, KEEPALIVE_INTERVAL, LivenessView};
 
 /// A peer is silent once it has been without contact and without a healthy heartbeat for this long.

@@ -53,6 +53,43 @@ fn serve_after_all_surviving_processes_restart_repeatedly() {
     }
 }
 
+/// Each lifetime ends the processes at another step of their start. The other voter restarts at every `third_interval`.
+#[test]
+fn serve_after_crash_loop_during_outage() {
+    for (lifetime_ms, downtime_ms, third_interval) in [
+        (150, 10, 99),
+        (350, 10, 99),
+        (450, 10, 99),
+        (550, 10, 99),
+        (350, 3000, 99),
+        (350, 10, 1),
+        (350, 10, 3),
+    ] {
+        let (mut cluster, [lost, restarted, third], spares) = start_six_nodes();
+        power_off_nodes(&mut cluster, &[lost, spares[0]]);
+        cluster.run_for(6 * SECOND);
+        for start_count in 1..=40 {
+            let node_ids = &[restarted, third][..if start_count % third_interval == 0 { 2 } else { 1 }];
+            restart_processes(&mut cluster, node_ids, downtime_ms * MILLISECOND);
+            cluster.run_for(lifetime_ms * MILLISECOND);
+        }
+        cluster.run_for(3 * SECOND);
+        let parameters = (lifetime_ms, downtime_ms, third_interval);
+        assert!(cluster.find_leader(SHARD).is_some(), "parameters={parameters:?}");
+        assert_writable_within(&mut cluster, SECOND, 2);
+    }
+}
+
+/// The disk's history loses the last start that the other voter has seen.
+#[test]
+fn serve_after_300_starts_without_a_heartbeat() {
+    let (mut cluster, [lost, restarted, _], spares) = start_six_nodes();
+    power_off_nodes(&mut cluster, &[lost, spares[0]]);
+    cluster.run_for(6 * SECOND);
+    (0..300).for_each(|_| restart_processes(&mut cluster, &[restarted], STEP));
+    assert_writable_within(&mut cluster, 3 * SECOND, 2);
+}
+
 /// The third voter loses the state that the lost one had delegated. Its check lasts until both vouch for each other.
 #[test]
 fn serve_when_third_process_restarts_before_stopped_one_returns() {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use zonemeta_liveness::{ObservedStart, Suspension, SuspensionKey, SuspensionView};
+use zonemeta_liveness::{ReportedStart, Suspension, SuspensionKey, SuspensionView};
 use zonemeta_protocol::{ERA_SHIFT, MonotonicTime, NodeId, PositionRange};
 
 use crate::ReplicaId;
@@ -76,7 +76,7 @@ pub(super) struct RollbackCheck {
     /// Those whose suspension is not confirmed yet.
     pub delegated_states: BTreeMap<ReplicaId, DelegatedState>,
     /// What the node of each member has seen of this one.
-    pub observed_starts: BTreeMap<ReplicaId, Vec<ObservedStart>>,
+    pub observed_starts: BTreeMap<ReplicaId, Vec<ReportedStart>>,
     /// Replicas that have sent a message. They may know a later membership.
     pub senders: BTreeSet<ReplicaId>,
     pub query_timers: BTreeMap<ReplicaId, RetryTimer>,

@@ -8,9 +8,10 @@ use std::io;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-use zonemeta_liveness::{DiskHistory, ObservedStart, ObservedStarts};
+use zonemeta_liveness::{DiskHistory, ObservedStarts, ReportedStart, StoredLineages};
 use zonemeta_protocol::{NodeId, PositionRange, codec};
 use zonemeta_storage::{File, FileSystem};
 
@@ -23,7 +24,8 @@ use crate::{Replica, ReplicaContext, Standbys};
 
 /// Seeds the checksum, so a marker of another format counts as absent.
 const FORMAT_VERSION: u64 = 2;
-/// The file holds the log's sequence, then the checksum of the encoded [`MarkerState`], and then that state.
+/// The file holds the log's sequence, then the checksum of the encoded [`MarkerState`], and then that state. The
+/// [`StoredLineages`] follow in the same way. Their checksum is seeded with the first, because release 0.4.0 leaves them in place.
 const CHECKSUM_OFFSET: u64 = size_of::<u64>() as u64;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,7 +54,14 @@ struct MarkerState {
     starts: ObservedStarts,
 }
 
-zonemeta_protocol::declare_stored_types!("boot-marker", [MarkerState], nested_enums = [Role, StandbyPhase]);
+#[derive(Serialize, Deserialize)]
+struct LineageSection(StoredLineages);
+
+zonemeta_protocol::declare_stored_types!(
+    "boot-marker",
+    [MarkerState, LineageSection],
+    nested_enums = [Role, StandbyPhase]
+);
 
 /// The default has no file, and so serves only its own process.
 #[derive(Default)]
@@ -65,11 +74,28 @@ pub struct BootMarker {
 
 fn decode_marker(bytes: &[u8]) -> Option<(u64, MarkerState)> {
     let (sequence, rest) = bytes.split_first_chunk()?;
-    let (checksum, encoded) = rest.split_first_chunk()?;
+    let (mut state, checksum, rest) = decode_section::<MarkerState>(rest, FORMAT_VERSION)?;
+    if let Some((LineageSection(lineages), ..)) = decode_section(rest, checksum) {
+        state.starts.restore_lineages(lineages);
+    }
+    Some((u64::from_le_bytes(*sequence), state))
+}
+
+/// Returns the value, its checksum, and the bytes after it.
+fn decode_section<T: DeserializeOwned>(bytes: &[u8], seed: u64) -> Option<(T, u64, &[u8])> {
+    let (checksum, encoded) = bytes.split_first_chunk()?;
     // A longer state may have preceded this one.
-    let (state, suffix) = codec::decode_prefix(encoded).ok()?;
-    let expected = xxh3_64_with_seed(&encoded[..encoded.len() - suffix.len()], FORMAT_VERSION);
-    (u64::from_le_bytes(*checksum) == expected).then_some((u64::from_le_bytes(*sequence), state))
+    let (value, suffix) = codec::decode_prefix(encoded).ok()?;
+    let expected = xxh3_64_with_seed(&encoded[..encoded.len() - suffix.len()], seed);
+    (u64::from_le_bytes(*checksum) == expected).then_some((value, expected, suffix))
+}
+
+/// Returns the checksum.
+fn append_section(bytes: &mut Vec<u8>, value: &impl codec::Stored, seed: u64) -> u64 {
+    let encoded = codec::encode_stored(value);
+    let checksum = xxh3_64_with_seed(&encoded, seed);
+    bytes.extend(checksum.to_le_bytes().into_iter().chain(encoded));
+    checksum
 }
 
 impl BootMarker {
@@ -110,6 +136,10 @@ impl BootMarker {
         let mut state = self.lock_state();
         state.nonces = Vec::from_iter(history.get_latest_start().map(|start| start.incarnation.nonce));
         state.starts.record_local_start(history.clone());
+        let first_numbers = state.replicas.values().map(|marked| marked.first_number).collect();
+        let last_numbers = state.replicas.values().map(|marked| marked.last_number);
+        let current_number = last_numbers.min().unwrap_or(state.starts.get_local_number());
+        state.starts.prune_lineages(&first_numbers, current_number);
         self.write_state(&state);
     }
 
@@ -153,7 +183,7 @@ impl BootMarker {
         key: ReplicaKey,
         may_be_intact: bool,
         peer_id: NodeId,
-    ) -> Vec<ObservedStart> {
+    ) -> Vec<ReportedStart> {
         let state = self.lock_state();
         state.starts.list_starts(peer_id, state.get_first_number(key, may_be_intact))
     }
@@ -199,9 +229,10 @@ impl BootMarker {
     }
 
     fn write_state(&self, state: &MarkerState) {
-        let encoded = codec::encode_stored(state);
-        let checksum = xxh3_64_with_seed(&encoded, FORMAT_VERSION).to_le_bytes();
-        self.write_bytes(CHECKSUM_OFFSET, &[&checksum[..], &encoded].concat());
+        let mut bytes = Vec::new();
+        let checksum = append_section(&mut bytes, state, FORMAT_VERSION);
+        append_section(&mut bytes, &LineageSection(state.starts.export_lineages()), checksum);
+        self.write_bytes(CHECKSUM_OFFSET, &bytes);
     }
 
     /// After an error, such as a full tmpfs, the process continues without a file.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_liveness::ObservedStart;
+use zonemeta_liveness::ReportedStart;
 use zonemeta_protocol::codec::Tagged;
 use zonemeta_protocol::{DiskId, Feature, NodeHealth, NodeId};
 
@@ -31,7 +31,7 @@ pub(crate) enum RollbackMessage {
     /// Precedes an answer. Requires [`Feature::BootMarker`].
     ObservedStarts {
         nonce: u64,
-        starts: Tagged<Vec<ObservedStart>>,
+        starts: Tagged<Vec<ReportedStart>>,
     },
 }
 
