@@ -70,7 +70,27 @@ impl TlsCluster {
 
     fn start_nodes(&mut self) {
         self.nodes.clear();
-        for name in ["node-1", "node-2", "node-3"] {
+        self.start_named_nodes(&["node-1", "node-2", "node-3"]);
+    }
+
+    fn erase_nodes(&self, names: [&str; 2]) {
+        for name in names {
+            let config = NodeConfig::load(&self.get_path(name).join("node.toml")).unwrap();
+            fs::remove_dir_all(config.data_directory).unwrap();
+        }
+    }
+
+    fn wait_for_replication(&self) {
+        wait_until(|| {
+            let placement = self.run_admin("plan --json").expect_json();
+            let is_replicated =
+                placement["under_replicated_count"] == 0 && placement["unreported_count"] == 0;
+            if is_replicated { Ok(()) } else { Err(placement.to_string()) }
+        });
+    }
+
+    fn start_named_nodes(&mut self, names: &[&str]) {
+        for &name in names {
             let mut command = self.build_server_command(name);
             let child = command.args(["node", "--config"]).arg(self.get_path(name).join("node.toml")).spawn();
             self.nodes.push(ChildGuard(child.unwrap()));
@@ -505,18 +525,11 @@ async fn separate_the_tenants_of_a_reused_bucket_name() {
 async fn recover_after_missed_change(change_credentials: impl FnOnce(&TlsCluster)) -> TlsCluster {
     let mut cluster = TlsCluster::start().await;
     // The survivor must have every shard.
-    wait_until(|| {
-        let placement = cluster.run_admin("plan --json").expect_json();
-        let is_replicated = placement["under_replicated_count"] == 0 && placement["unreported_count"] == 0;
-        if is_replicated { Ok(()) } else { Err(placement.to_string()) }
-    });
+    cluster.wait_for_replication();
     cluster.nodes.pop();
     change_credentials(&cluster);
     cluster.nodes.clear();
-    for name in ["node-1", "node-2"] {
-        let config = NodeConfig::load(&cluster.get_path(name).join("node.toml")).unwrap();
-        fs::remove_dir_all(config.data_directory).unwrap();
-    }
+    cluster.erase_nodes(["node-1", "node-2"]);
     cluster.start_nodes();
     wait_until(|| {
         let output = cluster.run_admin("recover --dry-run");
@@ -527,6 +540,29 @@ async fn recover_after_missed_change(change_credentials: impl FnOnce(&TlsCluster
         if output.stdout.contains("every shard has a leader") { Ok(()) } else { Err(format!("{output:?}")) }
     });
     cluster
+}
+
+/// The surviving node has had no named caller before the outage.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn recover_with_a_named_administrator_within_its_revocation_timeout() {
+    let mut cluster = TlsCluster::start().await;
+    cluster
+        .run_admin(
+            "credential issue alice --output-dir . --role administrator --all-buckets --revocation-timeout-s 3600",
+        )
+        .expect_success();
+    cluster.wait_for_replication();
+    std::thread::sleep(Duration::from_secs(5));
+    cluster.nodes.truncate(1);
+    let status = cluster.run_cli("credential-alice", 0, "status");
+    assert!(status.stdout.contains("controller"), "{status:?}");
+    cluster.erase_nodes(["node-2", "node-3"]);
+    cluster.start_named_nodes(&["node-2", "node-3"]);
+    wait_until(|| {
+        let output = cluster.run_cli("credential-alice", 0, "admin recover --accept-data-loss");
+        if output.stdout.contains("every shard has a leader") { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    cluster.run_cli("credential-alice", 0, "get own key").expect_success();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,7 +1,8 @@
-//! A process's copy of the named credentials. It is empty at the start, and nothing is read until a caller has a name.
+//! A process's copy of the named credentials. It is read before a caller has a name, because the controller may be down by then.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -16,6 +17,8 @@ use zonemeta_transport::read_monotonic_clock;
 const SYNC_INTERVAL: Duration = Duration::from_secs(2);
 /// Limits the reads that connections with unknown names cause.
 const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(100);
+/// The nodes without a named caller together send the controller at most 20 reads per second.
+const PREFETCH_INTERVAL_PER_NODE: Duration = Duration::from_millis(50);
 const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
@@ -68,6 +71,8 @@ impl Snapshot {
 pub struct CredentialDirectory {
     snapshot: ArcSwap<Snapshot>,
     sync_request: Notify,
+    /// Whether a caller has had a name, so that the copy is read every [`SYNC_INTERVAL`].
+    is_following: AtomicBool,
     /// The start of the latest read that has ended, with or without success.
     attempted_at: watch::Sender<MonotonicTime>,
     /// Notified after each change of `snapshot` that has a revocation.
@@ -77,7 +82,8 @@ pub struct CredentialDirectory {
 impl CredentialDirectory {
     /// Never returns. No caller may be able to exhaust the limits of `client`.
     pub async fn follow_controller(&self, client: Client) {
-        self.sync_request.notified().await;
+        self.prefetch_credentials(&client).await;
+        self.is_following.store(true, Ordering::Relaxed);
         let mut has_failed = false;
         loop {
             let started_at = read_monotonic_clock();
@@ -100,6 +106,22 @@ impl CredentialDirectory {
             tokio::time::sleep(MIN_SYNC_INTERVAL).await;
             let remaining_time = interval.saturating_sub(read_monotonic_clock() - started_at);
             _ = tokio::time::timeout(remaining_time, self.sync_request.notified()).await;
+        }
+    }
+
+    /// Returns once a caller has a name. Until then the reads are rarer in a large cluster, and no failure is logged: the
+    /// cluster may have no credentials, or a version without them.
+    async fn prefetch_credentials(&self, client: &Client) {
+        let read_periodically = async {
+            loop {
+                _ = self.sync_snapshot(client).await;
+                let node_count = client.get_map().map_or(0, |map| map.nodes.len() as u32);
+                tokio::time::sleep(SYNC_INTERVAL.max(PREFETCH_INTERVAL_PER_NODE * node_count)).await;
+            }
+        };
+        tokio::select! {
+            () = self.sync_request.notified() => {}
+            () = read_periodically => {}
         }
     }
 
@@ -126,9 +148,11 @@ impl CredentialDirectory {
     }
 
     /// Waits for a new read unless the copy can decide on `name`, so that a credential works as soon as it is issued.
+    /// The first caller always waits, because a prefetched copy can be older than [`SYNC_INTERVAL`].
     pub(super) async fn prepare_credential(&self, name: &str) {
         let now = read_monotonic_clock();
-        if !self.is_revoked(name) && self.find_grant(name).is_err() {
+        let is_first = !self.is_following.load(Ordering::Relaxed);
+        if is_first || !self.is_revoked(name) && self.find_grant(name).is_err() {
             let mut attempted_at = self.attempted_at.subscribe();
             self.sync_request.notify_one();
             _ = tokio::time::timeout(SYNC_TIMEOUT, attempted_at.wait_for(|&time| time >= now)).await;

@@ -34,6 +34,7 @@ use crate::network::listener::{AcceptedSocket, accept_sockets};
 /// The number of HTTP connections follows the memory limit too. Each has this much of the maximum of requests, which only
 /// HTTP/2 or large bodies can therefore reach.
 pub(crate) const REQUEST_BYTES_PER_HTTP_CONNECTION: usize = 16 << 10;
+const CLUSTER_ID_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The listeners share a thread with requests, so one round of its scheduler can take 100 ms.
 const ACCEPT_BATCH_SIZE: u32 = 32;
 
@@ -82,9 +83,18 @@ fn follow_credentials(
 ) -> anyhow::Result<Arc<CredentialDirectory>> {
     let _context = runtime.enter();
     config.core.has_retry_budget = false;
-    let (credentials, client) = (Arc::<CredentialDirectory>::default(), Client::new(config)?);
-    let follower = credentials.clone();
-    runtime.spawn(async move { follower.follow_controller(client).await });
+    let credentials = Arc::<CredentialDirectory>::default();
+    if config.tls.is_some() {
+        let (follower, cluster_id) = (credentials.clone(), config.cluster_id.clone());
+        let client = Client::new(config)?;
+        runtime.spawn(async move {
+            // An earlier connection could make the whole process adopt the cluster of one endpoint.
+            while cluster_id.as_ref().is_some_and(|cluster_id| cluster_id.get().is_none()) {
+                tokio::time::sleep(CLUSTER_ID_POLL_INTERVAL).await;
+            }
+            follower.follow_controller(client).await
+        });
+    }
     Ok(credentials)
 }
 
