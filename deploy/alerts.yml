@@ -5,12 +5,11 @@ groups:
   - name: zonemeta
     rules:
       - alert: ZonemetaShardsUnavailable
-        # Only the controller notices a shard without a running voter, and only the nodes notice that of the controller.
-        # A node that is cut off or removed hears no leader, although its shards may have one.
+        # The controller notices a shard without a leader, and the nodes notice that the controller has none.
+        # A voter that hears no leader proves nothing: it may be on the far side of a cut link.
         expr: >-
-          sum(zonemeta_leaderless_replicas and zonemeta_ready == 1) > 0
-          or sum(zonemeta_unreported_shards) > 0
-          or avg(zonemeta_controller_silent) > 0.5
+          sum(zonemeta_unreported_shards) > 0
+          or (sum(zonemeta_controller_silent) > 0 unless on () (zonemeta_controller_silent == 0 and zonemeta_ready == 1))
         # Above the scrape interval, because one scrape can fall into a normal failover.
         for: 75s
         labels: {severity: critical}

@@ -29,6 +29,7 @@ HEALTHY = {
 STOPPED = {"up": ZERO}
 HUNG = HEALTHY | {"zonemeta_ready": ZERO}
 ISOLATED = HUNG | {"zonemeta_leaderless_replicas": "9+0x9", "zonemeta_controller_silent": ONE}
+SILENT_CONTROLLER = HEALTHY | {"zonemeta_controller_silent": ONE}
 
 # Each case has the series of the nodes that are not healthy, and the expected alerts.
 CASES = {
@@ -40,8 +41,14 @@ CASES = {
     "isolated_zone": ({3: ISOLATED, 6: ISOLATED}, ["ZoneDown"]),
     "stopped_zone_with_ready_proxy": ({3: STOPPED, 6: STOPPED, PROXY_ID: {"zonemeta_ready": ONE}}, ["ZoneDown"]),
     "unready_proxy": ({PROXY_ID: {"zonemeta_ready": ZERO}}, []),
-    "leaderless_shard": ({1: HEALTHY | {"zonemeta_leaderless_replicas": ONE}}, ["ShardsUnavailable"]),
-    "scrape_during_failover": ({1: HEALTHY | {"zonemeta_leaderless_replicas": "0+0x2 9 0+0x5"}}, []),
+    "cut_link": (dict.fromkeys([1, 2, 4, 5], HEALTHY | {"zonemeta_leaderless_replicas": ONE}), []),
+    "isolated_majority_of_nodes": (dict.fromkeys([3, 4, 5, 6], ISOLATED), ["NodeDown", "ZoneDown"]),
+    "leaderless_controller": (dict.fromkeys(ZONES, SILENT_CONTROLLER), ["ShardsUnavailable"]),
+    "leaderless_controller_beside_hung_nodes": (
+        dict.fromkeys([1, 2, 3], HUNG) | dict.fromkeys([4, 5, 6], SILENT_CONTROLLER),
+        ["NodeDown", "ShardsUnavailable"],
+    ),
+    "scrape_during_failover": ({1: HEALTHY | {"zonemeta_unreported_shards": "0+0x2 9 0+0x5"}}, []),
     "unreported_shard": ({1: HEALTHY | {"zonemeta_unreported_shards": ONE}}, ["ShardsUnavailable"]),
     "two_stopped_zones": (
         {1: ISOLATED, 4: ISOLATED} | dict.fromkeys([2, 3, 5, 6], STOPPED),
