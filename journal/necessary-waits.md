@@ -42,3 +42,19 @@ They hold for the records that nodes keep today.
 | The child of a split that a voter missed | That voter has only the parent | The child gets the nodes that this parent waits for. At first a parent on any node counted, which let the promise check excuse an unrelated wait (`name_no_wait_of_parent_on_node_without_the_child`) |
 
 The tests are `name_arbiter_for_which_the_target_of_a_move_waits` and `name_waits_of_led_shards_and_of_missed_children`.
+
+## Waits outside the rollback check
+
+A later model-run review went through the other listed waits. These remain.
+
+| Wait | Why no safe answer exists, or which attempt failed |
+|---|---|
+| A named credential beyond its revocation timeout | [A lost quorum looks like a partition](bugs/named-credentials-stop-with-controller.md#why-a-credential-must-stop-after-its-timeout) |
+| A zone is lost, and the other survivor has no space | A commit must be durable in two zones, and only one can store it. The planner [moves the voter](bugs/full-voter-is-not-replaced.md) where its zone has space |
+| A node cannot start without free space | It must store its incarnation before a peer hears of it, or a later start repeats the number and looks like a rollback. [Recycling the log failed](bugs/filled-disk-fails-every-start.md#still-open-the-reserve-is-finite) |
+| Old rows of 0.2.0 on a full disk | [Without the flush](bugs/old-rows-block-start-on-full-disk.md), a recovery could choose a survivor without rows |
+| `admin recover` is killed after its fence | A fenced node cannot tell that from a command that has recovered the shard on nodes that it does not reach. Resuming would then give the shard two histories. Repeating the command ends the wait |
+| A link's only arbiter is removed or fails | It may only be cut off, and [confirm the suspension](bugs/decommission-removes-needed-arbiter.md#what-remains) to a restored disk. A restarted spare cannot end the suspension earlier, because it [has forgotten](bugs/unneeded-suspension-blocks-extra-copies.md) whether the peer needs it |
+| Logged writes between two distant clocks, without a recent third | The leader sees the same if either clock is wrong. The earlier date would break a `resolved_time` that it has given, and the later one would expire records early. See [the options](dating-changes.md#options-for-two-clocks) |
+| An empty bucket stays fenced while a shard is unavailable | That shard may hold an object, so the deletion cannot commit. An abort was tried: released clients that have joined the attempt report `bucket_not_empty` for an empty bucket, and the controller cannot tell their reads of the catalog from others |
+| The controller's only copy has a damaged block, or no copy is left | A recovery is safe from any prefix of the log, but erased rows are no prefix. A missing hold or grace period lets garbage collection delete a backup's bytes, a missing fence lets a write commit after `not_committed`, and a missing catalog row hides a bucket. The nodes have copies of only the map and the catalog. Rebuilding the rest from the shards is possible in principle, and not built (`known_issue_recover_no_controller_from_damaged_survivor`) |

@@ -104,6 +104,14 @@ impl Worker {
         Ok(Reply::Done)
     }
 
+    fn can_compare_staged_credentials(&self, epoch: RecoveryEpoch) -> StorageResult<bool> {
+        let credentials =
+            self.staged_catalog.credentials.values().filter(|_| self.staged_catalog.epoch == epoch);
+        let (engine, mut builder) = (&*self.context.engine, WriteBatchBuilder::default());
+        let result = zonemeta_controller::write_later_credentials(engine, credentials, epoch, &mut builder);
+        Ok(catch_damage(result)?.is_some())
+    }
+
     /// The shard's claim stays, so no message creates a replica until the recovered one starts.
     pub(super) fn recover_replica(
         &mut self,
@@ -118,6 +126,11 @@ impl Worker {
             .is_none()
         {
             let message = format!("the replica of shard {} has damaged bucket rows", order.shard_id);
+            return Ok(Err(Rejection::InvalidArgument(message)));
+        }
+        // The rows may become readable again, and must not undo a revocation then.
+        if order.shard_id == ShardId::CONTROLLER && !self.can_compare_staged_credentials(order.epoch)? {
+            let message = "the replica of the controller has damaged credential rows".to_owned();
             return Ok(Err(Rejection::InvalidArgument(message)));
         }
         if !self.retain_unconfirmed_entries(order) {

@@ -865,6 +865,51 @@ fn serve_intact_keys_after_second_recovery_of_damaged_survivor() {
     assert_eq!(values, [Some(1), None, Some(1), None, Some(1)]);
 }
 
+/// The first node survives, and cannot read the controller's rows of `kind`.
+fn start_with_damaged_controller(kind: u8) -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, nodes) = Cluster::start();
+    let (name, options) = ("photos".into(), Default::default());
+    let creation = ControlRequest::CreateBucket { name, stripe_count: 1, creation_token: 7, options };
+    cluster.call_leader(ShardId::CONTROLLER, ShardRequest::Control(creation)).unwrap();
+    cluster.run_for(2 * SECOND);
+    nodes[1..].iter().for_each(|&node_id| cluster[node_id].power_off());
+    let [start, end] = [kind, kind + 1].map(|kind| row_keys::encode_shard_key(ShardId::CONTROLLER, &[kind]));
+    for engine in cluster[nodes[0]].disk.engines.borrow().values() {
+        engine.damage_span((start.clone(), end.clone()));
+    }
+    nodes[1..].iter().for_each(|&node_id| cluster[node_id].wipe_disk());
+    (cluster, nodes)
+}
+
+#[test]
+fn refuse_recovery_of_controller_whose_credential_rows_are_damaged() {
+    const CREDENTIAL_KIND: u8 = 44;
+    let (mut cluster, nodes @ [survivor, ..]) = start_with_damaged_controller(CREDENTIAL_KIND);
+    let order =
+        RecoveryOrder { staged_entry_count: 1, ..build_order(&mut cluster, ShardId::CONTROLLER, nodes) };
+    let credentials = vec![zonemeta_protocol::Credential { name: "web".into(), version: 1, grant: None }];
+    let body = RequestBody::StageCatalogEntries { epoch: order.epoch, entries: Vec::new(), credentials };
+    assert_eq!(call_until_accepted(&mut cluster, survivor, body), Ok(Reply::Done));
+    let message = "the replica of the controller has damaged credential rows".to_owned();
+    assert_eq!(send_order(&mut cluster, survivor, order), Err(Rejection::InvalidArgument(message)));
+    assert!(inspect_node(&mut cluster, survivor, ShardId::CONTROLLER).replica.is_some());
+}
+
+/// journal/necessary-waits.md has the argument.
+#[test]
+#[should_panic(expected = "the controller does not serve")]
+fn known_issue_recover_no_controller_from_damaged_survivor() {
+    const CATALOG_KIND: u8 = 3;
+    let (mut cluster, nodes) = start_with_damaged_controller(CATALOG_KIND);
+    for _ in 0..2 {
+        recover_shard(&mut cluster, ShardId::CONTROLLER, nodes);
+        cluster.run_for(5 * SECOND);
+    }
+    let request = ShardRequest::Control(ControlRequest::GetBucket { name: "photos".into() });
+    let result = cluster.call_worker(nodes[0], RequestBody::Shard(ShardId::CONTROLLER, request));
+    assert!(result.is_ok(), "the controller does not serve: {result:?}");
+}
+
 #[test]
 fn apply_every_entry_of_quarantined_survivor() {
     let (mut cluster, [leader, successor, third]) = Cluster::start();
