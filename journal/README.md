@@ -68,6 +68,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [The longest client delay](longest-delays.md)
 - [Moving and removing replicas](moves.md)
 - [Scaling a node with its cores](multi-core.md)
+- [An independent check of the checkers' exemptions](exemption-review.md)
 - [The waits that remain](necessary-waits.md)
 - [`not_committed` must stay final across a recovery](not-committed-after-recovery.md)
 - [Versions, uploads and import](object-model.md)

@@ -32,7 +32,7 @@ const REPAIR_TIMEOUT: Nanos = 60 * SECOND;
 /// [`RESTART_DELAY`] later, a restart may wait for it, and the controller may still move a replica to it.
 const MIN_FAILURE_INTERVAL: Nanos = 4 * SECOND + RESTART_DELAY;
 const MAX_REBOOT_TIME: Nanos = 2 * SECOND;
-/// After several reboots, the limits for service and repair count from this time on.
+/// After reboots that need a waiver, the limits for service and repair count from this time on.
 const REBOOT_GRACE_PERIOD: Nanos = 4 * SECOND;
 /// From the reboots until the operator reads the status. A started node counts a peer whose data links are cut as live
 /// for [`DATA_TIMEOUT`], and names no live node.
@@ -229,11 +229,13 @@ impl World {
         let replicas = self.list_replicas().into_values().flatten().filter(|(id, _)| faults.is_healthy(*id));
         let awaited_ids =
             std::collections::BTreeSet::from_iter(replicas.flat_map(|(_, status)| status.awaited_nodes));
+        let mut start_time = reboot_time;
         for node_id in awaited_ids.into_iter().filter(|&id| !faults.is_healthy(id)) {
             self.activity.add_count("waivers_after_lasting_fault", 1);
             self.waive_node(get_node_index(node_id));
+            start_time = reboot_time + REBOOT_GRACE_PERIOD;
         }
-        Ok(reboot_time + REBOOT_GRACE_PERIOD)
+        Ok(start_time)
     }
 
     fn fail_nodes(&mut self, nodes: &[usize], faults: &mut LastingFaults) {

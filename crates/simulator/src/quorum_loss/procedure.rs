@@ -117,12 +117,15 @@ impl World {
     /// The child of a split that a voter has missed waits with its parent, which has the child's range on that node.
     fn waive_awaited_nodes(&mut self, shard_id: ShardId) {
         let mut shards = self.invariants.map.iter().flat_map(|map| &map.shards);
-        let start = shards.find(|shard| shard.id == shard_id).map(|shard| shard.range.start.clone());
-        let replicas =
-            self.list_replicas().into_values().flatten().filter(|(_, ReplicaStatus { descriptor, .. })| {
-                let has_range = start.as_ref().is_some_and(|start| descriptor.range.contains(start));
+        let child = shards.find(|shard| shard.id == shard_id).cloned();
+        let replicas = self.list_replicas().into_values().flatten().filter(
+            |(node_id, ReplicaStatus { descriptor, .. })| {
+                let has_range = child.as_ref().is_some_and(|child| {
+                    child.has_replica_on(*node_id) && descriptor.range.contains(&child.range.start)
+                });
                 (descriptor.id == shard_id || has_range) && descriptor.get_era() == 0
-            });
+            },
+        );
         replicas
             .flat_map(|(_, replica)| replica.awaited_nodes)
             .for_each(|id| self.waive_node(get_node_index(id)));

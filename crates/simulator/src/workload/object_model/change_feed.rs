@@ -33,8 +33,8 @@ pub(super) struct FeedWorkload {
     consumers: Vec<Consumer>,
     /// Until this time, a leader may count a disk as full.
     full_until: Nanos,
-    /// Whether a log has exceeded [`MIN_LOG_BYTES`] before `full_until`.
-    may_be_cut: bool,
+    /// The ranges of the shards whose log has exceeded [`MIN_LOG_BYTES`] before `full_until`.
+    cut_ranges: Vec<PositionRange>,
 }
 
 #[derive(Default)]
@@ -187,21 +187,29 @@ impl World {
     /// Call at each check of the invariants.
     pub fn measure_change_logs(&mut self, leaders: &[&(NodeId, ReplicaStatus)]) {
         let feed = &self.model.feed;
-        if feed.retention_s < LONG_RETENTION_S || feed.may_be_cut || self.get_time() >= feed.full_until {
+        if feed.retention_s < LONG_RETENTION_S || self.get_time() >= feed.full_until {
             return;
         }
-        let is_oversized = |(node_id, status): &&(NodeId, ReplicaStatus)| {
+        let is_oversized = |(node_id, status): &&&(NodeId, ReplicaStatus)| {
             let [start, end] = [CHANGE_LOG_SUFFIX, CHANGE_LOG_SUFFIX + 1]
                 .map(|suffix| encode_shard_key(status.shard_id, &[suffix]));
             let member = self.machines[get_node_index(*node_id)].get_member();
             member.is_some_and(|member| member.engine.estimate_size_bytes(&start, &end) > MIN_LOG_BYTES)
         };
-        self.model.feed.may_be_cut = leaders.iter().any(is_oversized);
-        self.activity.add_count("feeds_oversized_on_full_disk", self.model.feed.may_be_cut.into());
+        let ranges = leaders.iter().filter(is_oversized).map(|(_, status)| status.descriptor.range.clone());
+        let new_ranges = Vec::from_iter(ranges.filter(|range| !feed.cut_ranges.contains(range)));
+        self.activity.add_count("feeds_oversized_on_full_disk", new_ranges.len() as u64);
+        self.model.feed.cut_ranges.extend(new_ranges);
     }
 
     pub(super) fn may_lose_changes(&self) -> bool {
-        self.model.feed.retention_s < LONG_RETENTION_S || self.model.feed.may_be_cut
+        self.model.feed.retention_s < LONG_RETENTION_S || !self.model.feed.cut_ranges.is_empty()
+    }
+
+    fn may_cursor_expire(&self, consumer: &Consumer) -> bool {
+        let partition = Partition::decode(&consumer.request.partition).expect("the partition is unaltered");
+        self.model.feed.retention_s < LONG_RETENTION_S
+            || self.model.feed.cut_ranges.iter().any(|range| range.intersect(&partition.range).is_some())
     }
 
     /// Reads until an empty page has resolved every change, and requires that this page is recent.
@@ -234,7 +242,8 @@ impl World {
             }
         }
         self.activity.add_count("feed_consumers_expired", 1);
-        let is_expected = |error: &Error| error.code == ErrorCode::CursorExpired && self.may_lose_changes();
+        let is_expected =
+            |error: &Error| error.code == ErrorCode::CursorExpired && self.may_cursor_expire(consumer);
         match &consumer.error {
             Some(error) if !is_expected(error) => Err(format!("{:?} ended with {error}", consumer.request)),
             _ => Ok(()),
