@@ -7,6 +7,6 @@ An independent model-run test of the operator's tools found it by reading, and s
   third copies rely on that count. In these runs the one group kept the drain waiting; why it differed is not diagnosed.
 - **Cause.** A leader took a follower for caught up if its heartbeats arrived and it lacked few bytes. A suspended link carries heartbeats, but no entries.
 - **Fix.** A voter does not count while the leader's link to it is suspended. That changes only what the leader reports.
-- **Limit.** By reading, a leader whose own link has resumed can still count a voter that waits for the third, until it has missed 128 KiB to 2 MiB of
-  entries. That voter's node answers `/health` with 503, and `status` names the wait.
-- **Test.** `count_live_voter_behind_suspended_link_as_not_caught_up`.
+- **Elsewhere.** A leader whose own link had resumed still counted a voter that waited for the third, until it had missed 128 KiB to 2 MiB of
+  entries. A voter now counts only once it has answered since its node's latest start, which takes a complete rollback check.
+- **Tests.** `count_live_voter_behind_suspended_link_as_not_caught_up` and `count_voter_in_its_rollback_check_as_not_caught_up`.

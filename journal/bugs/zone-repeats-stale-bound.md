@@ -17,6 +17,7 @@ The test then showed a second cause. A standby discards a bound only while its s
 | Omit the asking replica's own answer from the bound that it is told | Not tried. It changes what an answer proves, and needs a new argument |
 | Ask the other zones first | Chosen |
 
-**Limit.** By reading: while a is down too, B needs b's answer, and the shard waits for a without naming it. The same holds while a's round trip exceeds b's by over 100 ms.
+**Limit.** While a is down too, B needs b's answer, and the shard waits for a. `status` did not name it, because the source of B's bound was live. A replica whose source is in its own zone now names
+every member that is down (`name_standby_whose_answer_would_replace_the_bound_of_a_wiped_disk`). By reading, the shard also waits while a's round trip exceeds b's by over 100 ms.
 
 **Test.** `serve_when_two_members_of_a_zone_have_the_bound_of_wiped_disks` times out without the fix, and with its first half alone.

@@ -183,6 +183,24 @@ fn count_live_voter_behind_suspended_link_as_not_caught_up() {
     cluster.wait_until("the peer has caught up", |cluster| count_under_replicated(cluster) == 0);
 }
 
+/// The rebooted voter reaches the leader, but its rollback check lacks the third voter's answer.
+#[test]
+fn count_voter_in_its_rollback_check_as_not_caught_up() {
+    let (mut cluster, [leader, rebooted, third]) = Cluster::start_with(0, |_| ());
+    cluster.put_values(SHARD, 5, 1);
+    let rule = cluster.network.hold_packets(move |header| {
+        (header.from, header.to) == (third, rebooted) && header.shard_id == Some(SHARD)
+    });
+    cluster[rebooted].cycle_power();
+    cluster.run_for(5 * SECOND);
+    let count_under_replicated =
+        |cluster: &Cluster| cluster.sum_statistic(&[leader], |statistics| statistics.under_replicated_count);
+    assert!(!cluster.is_ready(rebooted));
+    assert_eq!(count_under_replicated(&cluster), 1);
+    cluster.network.remove_rule(rule);
+    cluster.wait_until("the voter has caught up", |cluster| count_under_replicated(cluster) == 0);
+}
+
 /// journal/bugs/decommission-removes-needed-arbiter.md has the argument.
 #[test]
 #[should_panic(expected = "the link waited for a waiver")]

@@ -240,6 +240,27 @@ fn serve_when_wiped_standby_has_a_later_descriptor_than_the_restarted_voter() {
 /// The follower and the standby of its zone pass each other a bound that only the wiped zone could satisfy.
 #[test]
 fn serve_when_two_members_of_a_zone_have_the_bound_of_wiped_disks() {
+    let Outage { mut cluster, leader, standbys, .. } = start_with_bound_of_leader_zone();
+    (cluster.network.delayed_node, cluster.network.delay) = (Some(standbys[0]), 10 * MILLISECOND);
+    [leader, standbys[0]].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    cluster.network.remove_all_rules();
+    assert_writable_within(&mut cluster, 10 * SECOND, 2);
+}
+
+#[test]
+fn name_standby_whose_answer_would_replace_the_bound_of_a_wiped_disk() {
+    let Outage { mut cluster, leader, follower, standbys, .. } = start_with_bound_of_leader_zone();
+    cluster[leader].wipe_disk();
+    cluster[standbys[0]].power_off();
+    cluster.network.remove_all_rules();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.find_leader(SHARD), None);
+    assert_eq!(cluster.find_replica(follower, SHARD).unwrap().awaited_nodes, [standbys[0]]);
+    cluster.is_waiving_nodes = true;
+    assert_writable_within(&mut cluster, 15 * SECOND, 2);
+}
+
+fn start_with_bound_of_leader_zone() -> Outage {
     let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(|_| ());
     cluster.network.hold_messages(SHARD, Kind::Append);
     cluster
@@ -250,8 +271,5 @@ fn serve_when_two_members_of_a_zone_have_the_bound_of_wiped_disks() {
     cluster.run_for(2 * SECOND);
     [follower, standbys[1]].into_iter().for_each(|node_id| cluster[node_id].cycle_power());
     cluster.run_for(3 * SECOND);
-    (cluster.network.delayed_node, cluster.network.delay) = (Some(standbys[0]), 10 * MILLISECOND);
-    [leader, standbys[0]].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
-    cluster.network.remove_all_rules();
-    assert_writable_within(&mut cluster, 10 * SECOND, 2);
+    Outage { cluster, leader, follower, absent, standbys }
 }

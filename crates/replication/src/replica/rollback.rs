@@ -184,7 +184,13 @@ impl Replica {
         let bound = checks.find_bound(self.get_key()).filter(|&bound| !self.has_reached_bound(bound));
         // If no voter has reported a log, the bound has no source.
         let bound = bound.filter(|bound| bound.source != NodeId::default());
-        node_ids.extend(bound.filter(|_| !is_following).map(|bound| bound.source));
+        let source = bound.filter(|_| !is_following).map(|bound| bound.source);
+        node_ids.extend(source);
+        // A source in this zone repeats its own bound. Only the other members can replace its answer.
+        if source.is_some_and(|source| context.map.are_in_same_zone(source, context.node_id)) {
+            node_ids
+                .extend(self.header.membership.iter_quorum_members().map(|member| member.id.get_node_id()));
+        }
         // Without a leader, the candidate may be a voter whose addition this replica has missed.
         let is_leaderless = self.leadership.is_none() && !is_following;
         let membership = &self.header.membership;

@@ -199,14 +199,16 @@ impl Replica {
     }
 
     /// Whether this replica leads, and every other voter is live and receives entries as they are proposed.
-    /// One behind a suspended link receives none, however few it lacks.
+    /// One behind a suspended link, or in its rollback check, receives none, however few it lacks.
     pub fn are_voters_caught_up(&self, context: &ReplicaContext) -> bool {
         let is_linked =
             |voter: &Member| context.rollback.suspensions.find_link(voter.id.get_node_id()).is_none();
         let mut voters = self.header.membership.iter_voters();
         voters.all(|voter| {
             voter.id == self.header.replica_id
-                || self.get_follower_state(voter.id).is_caught_up() && is_linked(voter)
+                || self.get_follower_state(voter.id).is_caught_up()
+                    && is_linked(voter)
+                    && self.find_follower(voter.id).is_some_and(|follower| follower.is_bound(context))
         })
     }
 
