@@ -59,7 +59,7 @@ pub(crate) struct Planning {
     pub unreported_count: usize,
     /// Since when each decommissioning node has been without a replica.
     pub empty_since: BTreeMap<NodeId, MonotonicTime>,
-    /// Includes the nodes that `empty_since` omits for their standbys.
+    /// Includes the nodes that `empty_since` omits for their standbys or retained copies.
     emptied_nodes: Vec<NodeId>,
     delta_budget: DeltaBudget,
     /// The node that has reported the controller's own group.
@@ -354,7 +354,10 @@ impl ControlMachine {
             damaged_shard_ids: self.measurements.iter_damaged_shards(now).collect(),
             is_warming_up: self.measurements.is_warming_up(now) || self.planning.load_trend.is_changing(now),
             has_delayed_reports: self.measurements.has_delayed_reports(now),
-            settings: build_planner_settings(self.settings),
+            settings: PlannerSettings {
+                can_replace_extra_copies: Feature::ExtraCopyReplacement.is_enabled(self.cluster_version),
+                ..build_planner_settings(self.settings)
+            },
             map,
         };
         ClusterSnapshot { input, shards }
@@ -379,7 +382,9 @@ impl ControlMachine {
         if !empty_since.is_empty() {
             let standby_nodes =
                 self.measurements.iter_shards(now).filter_map(|(_, _, load)| load?.standby_nodes);
-            standby_nodes.flatten().for_each(|id| _ = empty_since.remove(&id));
+            let retained_copies =
+                self.measurements.iter_shards(now).filter_map(|(_, _, load)| load?.retained_copy);
+            standby_nodes.flatten().chain(retained_copies).for_each(|id| _ = empty_since.remove(&id));
         }
         self.planning.empty_since = empty_since;
         let arbiter_ids =

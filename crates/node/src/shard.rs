@@ -246,6 +246,7 @@ impl Shard {
             is_extra_copy_complete: self.replica.is_extra_copy_complete(),
             standby_nodes: self.replica.find_standby_nodes(),
             single_voter_time_s: self.replica.measure_single_voter_time(context).as_secs() as u32,
+            retained_copy: self.replica.find_retained_copy(context),
         })
     }
 

@@ -89,6 +89,8 @@ pub struct PlannerSettings {
     pub min_balanced_load: u32,
     /// Bounds the size of a plan, and therefore of the map's deltas.
     pub max_changes_per_round: usize,
+    /// Whether the cluster version enables [`zonemeta_protocol::Feature::ExtraCopyReplacement`].
+    pub can_replace_extra_copies: bool,
 }
 
 impl Default for PlannerSettings {
@@ -100,6 +102,7 @@ impl Default for PlannerSettings {
             max_shard_size_bytes: 4 << 30,
             min_balanced_load: 1_000,
             max_changes_per_round: 2_000,
+            can_replace_extra_copies: true,
         }
     }
 }

@@ -22,6 +22,9 @@ pub struct ShardLoad {
     pub standby_nodes: Option<[NodeId; 2]>,
     /// For how long both other voters have been down. A new controller could not tell for half a minute.
     pub single_voter_time_s: u32,
+    /// A live learner that the descriptor no longer lists, and whose rows the leader still needs.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub retained_copy: Option<NodeId>,
 }
 
 /// What the operator wants of a node.

@@ -73,6 +73,8 @@ pub enum Feature {
     FrameFragments,
     /// Nodes fetch map changes from each other, and compare digests before they exchange registries.
     PeerSync,
+    /// A leader keeps a replaced extra copy until the new one is complete, and reports it.
+    ExtraCopyReplacement,
 }
 
 impl Feature {

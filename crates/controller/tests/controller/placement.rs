@@ -367,6 +367,25 @@ fn remove_only_decommissioned_nodes_without_replicas() {
 }
 
 #[test]
+fn remove_no_node_whose_copy_a_leader_retains() {
+    let mut controller = Controller::new(3);
+    controller.change_cluster(build_addition(build_node(4, "0", "node4:7400"))).unwrap();
+    let change = ClusterChange::SetNodeMode { node_ids: vec![NodeId(4)], mode: NodeMode::Decommissioning };
+    controller.change_cluster(change).unwrap();
+    for (retained_copy, expected_count) in [(Some(NodeId(4)), 4), (None, 3)] {
+        let load = Some(ShardLoad { retained_copy, ..ShardLoad::default() });
+        let shards = Vec::from_iter(build_map(3).iter_groups().map(|group| (group.clone(), load)));
+        for _ in 0..12 {
+            let report = LoadReport { node_id: NodeId(2), shards: shards.clone(), ..LoadReport::default() };
+            controller.execute_placement(PlacementRequest::Report(report)).unwrap();
+            controller.run_ticks(1);
+        }
+        while controller.commit_proposal() {}
+        assert_eq!(controller.list_nodes().len(), expected_count);
+    }
+}
+
+#[test]
 fn decommission_removed_node_again_if_recovery_gives_it_a_voter() {
     let mut controller = Controller::new(3);
     let mut groups: Vec<_> = build_map(3).iter_groups().cloned().collect();

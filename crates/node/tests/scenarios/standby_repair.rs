@@ -207,6 +207,51 @@ fn replace_target_that_failed_after_its_promotion_by_a_later_extra_copy() {
     assert_writable_within(&mut cluster, 2 * SECOND, 3);
 }
 
+/// The zone of the move has no third node, and the standbys are in that of the absent voter.
+#[test]
+fn replace_absent_voter_after_target_failed_in_zone_of_two_nodes() {
+    let (mut cluster, [leader, source, absent]) = Cluster::start_with(0, |_| ());
+    let [target, first, second] = [source, absent, absent].map(|node_id| cluster.add_node(node_id));
+    cluster.put_values(SHARD, 5, 1);
+    cluster[absent].power_off();
+    wait_for_standbys(&mut cluster, vec![first, second]);
+    fail_target_in_joint_configuration(&mut cluster, leader, [source, target]);
+    cluster.put_values(SHARD, 5, 2);
+    cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(first)));
+    cluster.wait_until("the source is erased", |cluster| cluster.find_replica(source, SHARD).is_none());
+    start_move(&mut cluster, SHARD, absent, first);
+    wait_for_move(&mut cluster, SHARD, absent, first);
+    start_move(&mut cluster, SHARD, target, source);
+    wait_for_move(&mut cluster, SHARD, target, source);
+    cluster.run_for(2 * SECOND);
+    cluster[leader].power_off();
+    assert_writable_within(&mut cluster, 2 * SECOND, 3);
+}
+
+#[test]
+fn retain_replaced_extra_copy_until_its_replacement_is_complete() {
+    let Outage { mut cluster, leader, follower, .. } = start_with_standbys(|_| ());
+    let [old, new] = [follower, leader].map(|node_id| cluster.add_node(node_id));
+    cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(old)));
+    cluster.wait_until("the old copy has the rows", |cluster| cluster.get_applied_index(old) > 0);
+    let rule = cluster.network.isolate_replica(SHARD, new);
+    cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(new)));
+    let replica_move = zonemeta_protocol::ReplicaMove { from: follower, to: old };
+    assert_eq!(cluster.reconfigure_shard(SHARD, ShardChange::StartMove(replica_move)).pending_move, None);
+    for restarted in [old, leader] {
+        cluster[restarted].kill_process();
+        cluster.run_for(2 * SECOND);
+        cluster[restarted].power_on();
+        cluster.run_for(3 * SECOND);
+        cluster.put_values(SHARD, 5, 2);
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.get_applied_index(old), cluster.get_applied_index(follower));
+    }
+    cluster.network.remove_rule(rule);
+    cluster.wait_until("the old copy is erased", |cluster| cluster.find_replica(old, SHARD).is_none());
+    assert!(cluster.get_applied_index(new) > 0);
+}
+
 /// The leader and the source commit `EnterJoint`, which the standbys skip. The leader and the standbys commit `LeaveJoint`.
 #[test]
 fn serve_when_only_source_of_move_has_the_entries_before_the_standbys() {

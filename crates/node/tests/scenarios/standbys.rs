@@ -476,23 +476,35 @@ fn give_no_vote_to_standby_on_node_that_is_leaving_or_full() {
 
 /// The controller keeps a node registered while it has a standby.
 #[test]
-fn move_standby_off_decommissioning_node_only_if_its_zone_has_another() {
+fn remove_standbys_if_decommission_leaves_no_node_for_one() {
+    let Outage { mut cluster, leader, follower, standbys: [_, decommissioning], .. } =
+        start_with_standbys(|_| ());
+    announce_decommission(&mut cluster, [leader, follower], decommissioning);
+    wait_for_standbys(&mut cluster, Vec::new());
+    cluster.assert_throughout(10 * SECOND, "no standby returns", |cluster| list_standbys(cluster).is_empty());
+    cluster[decommissioning].power_off();
+    assert_writable_within(&mut cluster, SECOND, 2);
+}
+
+fn announce_decommission(cluster: &mut Cluster, voters: [NodeId; 2], decommissioning: NodeId) {
+    for node_id in voters.into_iter().chain([decommissioning]) {
+        let (is_drained, emptied_nodes) = (node_id == decommissioning, vec![decommissioning]);
+        let directives = zonemeta_protocol::Directives { is_drained, emptied_nodes, ..Default::default() };
+        cluster.send_directives(node_id, directives);
+    }
+}
+
+#[test]
+fn move_standby_off_decommissioning_node_once_another_of_its_zone_is_live() {
     let Outage { mut cluster, leader, follower, standbys: [other, decommissioning], .. } =
         start_with_standbys(|_| ());
-    let announce_decommission = |cluster: &mut Cluster| {
-        for node_id in [leader, follower, decommissioning] {
-            let (is_drained, emptied_nodes) = (node_id == decommissioning, vec![decommissioning]);
-            let directives =
-                zonemeta_protocol::Directives { is_drained, emptied_nodes, ..Default::default() };
-            cluster.send_directives(node_id, directives);
-        }
-    };
-    announce_decommission(&mut cluster);
+    let spare = cluster.add_node(follower);
+    cluster[spare].power_off();
+    announce_decommission(&mut cluster, [leader, follower], decommissioning);
     cluster.assert_throughout(10 * SECOND, "the standby stays", |cluster| {
         list_standbys(cluster).contains(&decommissioning)
     });
-    let spare = cluster.add_node(follower);
-    announce_decommission(&mut cluster);
+    cluster[spare].power_on();
     wait_for_standbys(&mut cluster, vec![other, spare]);
     cluster[decommissioning].power_off();
     assert_writable_within(&mut cluster, SECOND, 2);

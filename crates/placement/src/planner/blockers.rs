@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use zonemeta_protocol::{Blocker, BlockerCause, NodeHealth, NodeId, NodeMode};
 
 use super::cluster::{Cluster, Node, Shard};
+use super::extra_copies::ExtraCopies;
 use super::repair::iter_zone_targets;
 use super::replicas::Replicas;
 use crate::PlannerInput;
@@ -24,12 +25,30 @@ pub fn find_blockers(input: &PlannerInput, node_ids: &[NodeId]) -> Vec<Blocker> 
         let first = Blocker { node_id, cause, shard_count: 0, shard_id };
         blockers.entry((node_id, cause)).or_insert(first).shard_count += 1;
     };
+    let extra_copies = ExtraCopies::new(&cluster);
     for shard in &cluster.shards {
+        // `None` while the extra copy is about to be replaced.
+        let copy_blocker = if extra_copies.can_replace_copy(shard, &replicas) {
+            (cluster.settings.max_copies_per_node == 0).then_some(BlockerCause::RepairPaused)
+        } else {
+            Some(BlockerCause::HoldsStandby)
+        };
         if let Some(node) = cluster.find_complete_extra_copy(shard).filter(|&node| is_selected[node])
             && cluster.nodes[node].state.mode == NodeMode::Decommissioning
             && cluster.iter_standbys(shard).all(|standby| standby != node)
+            && let Some(cause) = copy_blocker
         {
-            add_blocker(cluster.nodes[node].id, BlockerCause::HoldsStandby, shard.descriptor.id);
+            add_blocker(cluster.nodes[node].id, cause, shard.descriptor.id);
+        }
+        let find_node = |node_id: Option<NodeId>| cluster.find_node(node_id?);
+        if let Some(node) = find_node(shard.load.and_then(|load| load.retained_copy))
+            && is_selected[node]
+            && cluster.nodes[node].state.mode == NodeMode::Decommissioning
+            && find_node(shard.descriptor.extra_copy)
+                .is_none_or(|target| !cluster.nodes[target].is_available())
+            && let Some(cause) = copy_blocker
+        {
+            add_blocker(cluster.nodes[node].id, cause, shard.descriptor.id);
         }
         for node in
             shard.voters.into_iter().chain(cluster.iter_standbys(shard)).filter(|&node| is_selected[node])
@@ -49,7 +68,9 @@ pub fn find_blockers(input: &PlannerInput, node_ids: &[NodeId]) -> Vec<Blocker> 
                     let is_damaged = input.damaged_shard_ids.contains(&shard.descriptor.id);
                     find_drain_blocker(&cluster, shard, node, is_damaged)
                 }
-                NodeMode::Decommissioning => find_move_blocker(&cluster, &mut replicas, shard, node),
+                NodeMode::Decommissioning => {
+                    find_move_blocker(&cluster, &mut replicas, shard, node, copy_blocker)
+                }
             };
             if let Some(cause) = cause {
                 add_blocker(cluster.nodes[node].id, cause, shard.descriptor.id);
@@ -109,12 +130,14 @@ fn find_drain_blocker(
     }
 }
 
-/// Reserves the replica's space on a target, so that the replicas of a node must fit together.
+/// Reserves the replica's space on a target, so that the replicas of a node must fit together. `copy_blocker` applies
+/// if the only target has the extra copy.
 fn find_move_blocker(
     cluster: &Cluster,
     replicas: &mut Replicas,
     shard: &Shard,
     node: usize,
+    copy_blocker: Option<BlockerCause>,
 ) -> Option<BlockerCause> {
     let zone = cluster.zones[cluster.nodes[node].zone].iter().map(|&member| &cluster.nodes[member]);
     let mut active_nodes = zone.filter(|member| member.state.mode == NodeMode::Active).peekable();
@@ -134,11 +157,11 @@ fn find_move_blocker(
         let extra_copy_zone =
             cluster.find_complete_extra_copy(shard).map(|holder| cluster.nodes[holder].zone);
         let is_third_copy_needed = extra_copy_zone == Some(cluster.nodes[node].zone);
-        return Some(if is_third_copy_needed {
-            BlockerCause::HoldsStandby
-        } else {
-            BlockerCause::NoDiskSpace
-        });
+        let retained_copy = shard.load.and_then(|load| cluster.find_node(load.retained_copy?));
+        if retained_copy.is_some_and(|holder| cluster.nodes[holder].zone == cluster.nodes[node].zone) {
+            return None;
+        }
+        return if is_third_copy_needed { copy_blocker } else { Some(BlockerCause::NoDiskSpace) };
     };
     replicas.reserve_space(shard, target);
     (cluster.settings.max_copies_per_node == 0).then_some(BlockerCause::RepairPaused)

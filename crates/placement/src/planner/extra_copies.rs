@@ -6,7 +6,7 @@ use zonemeta_protocol::{ChangeReason, NodeMode, ShardChange};
 use super::cluster::{Cluster, Shard};
 use super::divide_or_zero;
 use super::plan::Plan;
-use super::repair::{TARGET_DOWN_DELAY, is_low_on_space, is_target_lost};
+use super::repair::{TARGET_DOWN_DELAY, is_low_on_space, is_target_lost, iter_zone_targets};
 use super::replicas::Replicas;
 use crate::ZONE_COUNT;
 
@@ -22,11 +22,11 @@ pub fn drop_extra_copies(cluster: &Cluster, plan: &mut Plan) {
     for (shard_index, shard) in cluster.shards.iter().enumerate() {
         let (Some(node_id), Some(load)) = (shard.descriptor.extra_copy, shard.load) else { continue };
         let is_lost = cluster.find_node(node_id).map(|node| &cluster.nodes[node]).is_none_or(|node| {
-            // A descriptor has one extra copy, so one on a live node cannot be replaced before it is dropped.
+            // See `replace_extra_copies` for a live node, and for a retained copy, which the leader would drop too.
             let is_lost = if load.is_extra_copy_complete {
                 node.is_leaving && node.state.health.is_down_for(TARGET_DOWN_DELAY)
             } else {
-                is_target_lost(node)
+                is_target_lost(node) && !is_replacement_in_progress(cluster, shard)
             };
             // The leader retains such a copy until a second voter has its entries, so dropping it would free nothing.
             let is_second_copy = load.is_extra_copy_complete && cluster.count_live_voters(shard) < 2;
@@ -42,6 +42,45 @@ pub fn drop_extra_copies(cluster: &Cluster, plan: &mut Plan) {
             let reason =
                 if is_decommissioning { ChangeReason::Decommission } else { ChangeReason::TargetUnavailable };
             plan.add_change(shard_index, change, reason);
+        }
+    }
+}
+
+fn is_replacement_in_progress(cluster: &Cluster, shard: &Shard) -> bool {
+    cluster.settings.can_replace_extra_copies
+        && cluster.count_live_voters(shard) == 2
+        && shard.load.is_some_and(|load| load.retained_copy.is_some() && !load.is_extra_copy_complete)
+}
+
+/// Whether a decommission waits for the extra copy of `shard`: its node is leaving, or is the only target for a voter, or
+/// has failed while it was replacing another.
+fn must_replace_extra_copy(cluster: &Cluster, replicas: &Replicas, shard: &Shard) -> bool {
+    if is_replacement_in_progress(cluster, shard) {
+        let holder = shard.descriptor.extra_copy.and_then(|node_id| cluster.find_node(node_id));
+        return holder.is_some_and(|holder| is_target_lost(&cluster.nodes[holder]));
+    }
+    let Some(holder) = cluster.find_complete_extra_copy(shard) else { return false };
+    let is_decommissioning = |node: usize| {
+        cluster.nodes[node].is_live() && cluster.nodes[node].state.mode == NodeMode::Decommissioning
+    };
+    let needs_holder = |&voter: &usize| {
+        is_decommissioning(voter)
+            && cluster.nodes[voter].zone == cluster.nodes[holder].zone
+            && shard.descriptor.pending_move.is_none()
+            && iter_zone_targets(cluster, replicas, shard, voter).next().is_none()
+    };
+    cluster.settings.can_replace_extra_copies
+        && cluster.count_live_voters(shard) == 2
+        && (is_decommissioning(holder) || shard.voters.iter().any(needs_holder))
+}
+
+/// The leader keeps the old copy until the new one is complete, so no shard has fewer copies meanwhile.
+pub fn replace_extra_copies(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan) {
+    let mut copies = None;
+    for (shard_index, shard) in cluster.shards.iter().enumerate() {
+        if plan.can_send(shard_index) && must_replace_extra_copy(cluster, replicas, shard) {
+            let copies = copies.get_or_insert_with(|| ExtraCopies::new(cluster));
+            copies.place_copy(shard_index, ChangeReason::Decommission, replicas, plan);
         }
     }
 }
@@ -131,16 +170,33 @@ impl<'a> ExtraCopies<'a> {
     }
 
     pub fn add_extra_copy(&mut self, shard_index: usize, replicas: &mut Replicas, plan: &mut Plan) {
+        if self.cluster.shards[shard_index].descriptor.extra_copy.is_none() {
+            self.place_copy(shard_index, ChangeReason::ZoneDown, replicas, plan);
+        }
+    }
+
+    /// Whether [`replace_extra_copies`] will end a decommission's wait for the extra copy of `shard`.
+    pub fn can_replace_copy(&self, shard: &Shard, replicas: &Replicas) -> bool {
+        must_replace_extra_copy(self.cluster, replicas, shard)
+            && self.choose_target(shard, replicas).is_some()
+    }
+
+    fn place_copy(
+        &mut self,
+        shard_index: usize,
+        reason: ChangeReason,
+        replicas: &mut Replicas,
+        plan: &mut Plan,
+    ) {
         let shard = &self.cluster.shards[shard_index];
-        if shard.descriptor.extra_copy.is_none()
-            && plan.can_send(shard_index)
+        if plan.can_send(shard_index)
             && let Some(target) = self.choose_target(shard, replicas)
             && plan.can_receive(target)
         {
             self.record_copy(shard, target);
             replicas.reserve_space(shard, target);
             let change = ShardChange::SetExtraCopy(Some(self.cluster.nodes[target].id));
-            plan.add_copy(shard_index, target, change, ChangeReason::ZoneDown);
+            plan.add_copy(shard_index, target, change, reason);
         }
     }
 
@@ -162,7 +218,8 @@ impl<'a> ExtraCopies<'a> {
             replicas.can_hold(shard, node)
                 && self.has_space_for_growth(shard, node, replicas)
                 && !replicas.has_waiting_voter[nodes[node].zone]
-                && !shard.voters.contains(&node)
+                && !shard.descriptor.has_replica_on(nodes[node].id)
+                && shard.load.is_none_or(|load| load.retained_copy != Some(nodes[node].id))
                 && survivors.clone().any(|voter| nodes[voter].zone == nodes[node].zone)
         };
         let compute_cost = |node: usize| {

@@ -37,6 +37,7 @@ pub fn plan_changes(input: &PlannerInput) -> Vec<PlannedChange> {
     extra_copies::drop_extra_copies(&cluster, &mut plan);
     let is_repairing = repair::plan_urgent_repairs(&cluster, &mut replicas, &mut plan)
         | repair::plan_repairs(&cluster, &mut replicas, &mut plan);
+    extra_copies::replace_extra_copies(&cluster, &mut replicas, &mut plan);
     preferences::demote_drained_nodes(&cluster, &mut loads, &mut plan);
     splits::split_by_size(&cluster, &mut plan);
     // The throughput of an overloaded node fluctuates, so the total rate may not settle until the node is relieved.

@@ -42,7 +42,8 @@ fn is_voter_out_of_space(shard: &Shard, node: &Node) -> bool {
 }
 
 /// A move whose target fails after its promotion cannot be cancelled. The leader ends it, so that the target can be
-/// replaced, once an extra copy has taken over the second zone's rows from the source.
+/// replaced, once an extra copy has taken over the second zone's rows from the source. That copy is in the target's zone
+/// if possible, and otherwise in that of the absent voter. One of them has a live standby, or the shard would have no quorum.
 pub fn add_copies_for_failed_promotions(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan) {
     for (shard_index, shard) in cluster.shards.iter().enumerate() {
         let Some(pending) = shard.descriptor.pending_move.filter(|_| has_single_voter(shard)) else {
@@ -52,16 +53,21 @@ pub fn add_copies_for_failed_promotions(cluster: &Cluster, replicas: &mut Replic
         let Some((source, target)) = find_node(pending.from).zip(find_node(pending.to)) else { continue };
         // The leader misses a voter that the descriptor does not list yet.
         let is_promoted = source.is_live() && cluster.count_live_voters(shard) >= 2;
+        let absent_voters =
+            shard.voters.iter().map(|&voter| &cluster.nodes[voter]).filter(|voter| !voter.is_live());
+        let zones = std::iter::once(target.zone).chain(absent_voters.map(|voter| voter.zone));
         let has_copy = shard.descriptor.extra_copy.and_then(find_node).is_some_and(|node| {
-            node.zone == target.zone && !node.state.health.is_down_for(TARGET_DOWN_DELAY)
+            zones.clone().any(|zone| zone == node.zone) && !node.state.health.is_down_for(TARGET_DOWN_DELAY)
         });
-        let candidates = cluster.zones[target.zone].iter().copied().filter(|&node| {
+        let candidates = zones.flat_map(|zone| &cluster.zones[zone]).copied().filter(|&node| {
             !shard.voters.contains(&node) && replicas.can_hold(shard, node) && plan.can_receive(node)
         });
+        let rank_node =
+            |&node: &usize| (cluster.nodes[node].zone == target.zone, replicas.get_spare_bytes(node));
         if is_promoted
             && target.state.health.is_down_for(TARGET_DOWN_DELAY)
             && !has_copy
-            && let Some(node) = candidates.max_by_key(|&node| replicas.get_spare_bytes(node))
+            && let Some(node) = candidates.max_by_key(rank_node)
         {
             // The move makes no progress, so this copy takes its slot at the sender.
             replicas.reserve_space(shard, node);
@@ -244,8 +250,9 @@ fn is_eligible_target(
     source: usize,
     target: usize,
 ) -> bool {
+    let copy_nodes = [shard.descriptor.extra_copy, shard.load.and_then(|load| load.retained_copy)];
     let is_copy_lost =
-        cluster.nodes[source].is_live() && shard.descriptor.extra_copy == Some(cluster.nodes[target].id);
+        cluster.nodes[source].is_live() && copy_nodes.contains(&Some(cluster.nodes[target].id));
     !is_copy_lost && is_established(cluster, replicas, shard, source, target)
 }
 

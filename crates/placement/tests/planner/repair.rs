@@ -232,9 +232,32 @@ fn cancel_other_copies_for_the_rebuild_of_a_shard_with_one_live_voter() {
     }
 }
 
+/// In a zone of two, the only target for the node's voters has their extra copies.
+#[test]
+fn replace_extra_copies_of_decommissioning_node_before_dropping_them() {
+    for zone_size in [2, 4] {
+        let mut model = Model::new([zone_size; 3], 16, 3);
+        let node_id = model.list_zone(1)[0];
+        model.stop_nodes(&model.list_zone(0));
+        model.run_rounds(1_000);
+        model.set_modes(&[node_id], NodeMode::Decommissioning);
+        for _ in 0..300 {
+            assert_eq!(zonemeta_placement::find_blockers(&model.input, &[node_id]), []);
+            model.run_round();
+            let has_third_copy =
+                |load: &ShardLoad| load.is_extra_copy_complete || load.retained_copy.is_some();
+            assert!(model.input.loads.values().all(has_third_copy), "round {}", model.round);
+        }
+        assert_eq!(model.iter_replicas(node_id).count(), 0, "zone_size={zone_size}");
+        assert!(model.input.loads.values().all(|load| load.is_extra_copy_complete));
+    }
+}
+
+/// Before cluster version 8, a leader would drop the replaced copy at once.
 #[test]
 fn keep_extra_copies_of_live_node_until_its_decommission_loses_no_third_copy() {
     let (mut model, node_id) = (Model::new([4; 3], 16, 3), NodeId(5));
+    model.input.settings.can_replace_extra_copies = false;
     model.stop_nodes(&model.list_zone(0));
     model.run_rounds(1_000);
     model.set_modes(&[node_id], NodeMode::Decommissioning);
@@ -397,4 +420,24 @@ fn add_extra_copy_in_zone_of_target_that_failed_after_its_promotion() {
         let change = plan.iter().find(|change| change.shard_id == shard.id).unwrap();
         assert_eq!(change.action, zonemeta_protocol::PlannedAction::Change(expected));
     }
+}
+
+/// The standbys are in the zone of the absent voter.
+#[test]
+fn add_extra_copy_in_absent_zone_if_that_of_failed_target_has_two_nodes() {
+    let mut model = Model::new([2, 2, 3], 16, 0);
+    let shard = model.input.map.shards[0].clone();
+    let [(sources, targets), (absent_voters, spares)]: [(Vec<_>, Vec<_>); 2] =
+        [0, 2].map(|zone| model.list_zone(zone).into_iter().partition(|id| shard.nodes.contains(id)));
+    model.has_standbys = true;
+    model.stop_nodes(&[absent_voters[0], targets[0]]);
+    model.input.settings.max_copies_per_node = 0;
+    model.run_rounds(20);
+    model.input.settings.max_copies_per_node = 4;
+    model.update_descriptor(shard.id).pending_move = Some(ReplicaMove { from: sources[0], to: targets[0] });
+    model.input.loads.get_mut(&shard.id).unwrap().single_voter_time_s = 10;
+    let change = plan_changes(&model.input).into_iter().find(|change| change.shard_id == shard.id).unwrap();
+    let is_on_spare =
+        |&id: &NodeId| change.action == PlannedAction::Change(ShardChange::SetExtraCopy(Some(id)));
+    assert!(spares.iter().any(is_on_spare), "{change:?}");
 }

@@ -9,6 +9,7 @@ use zonemeta_storage::WriteBatch;
 use super::Replica;
 use crate::ReplicaContext;
 use crate::command::Command;
+use crate::membership::Member;
 
 impl Replica {
     /// Requires a serving term. Returns the log index from which the applied descriptor answers the request,
@@ -68,6 +69,15 @@ impl Replica {
         };
         if from_zone != to_zone {
             return Err(format!("to is {to}, in zone {to_zone:?}; expected a node in zone {from_zone:?}"));
+        }
+        // Promoting the third copy in place of a live voter would leave two.
+        let is_third_copy = |learner: &Member| {
+            learner.id.get_node_id() == to && self.is_replaced_extra_copy(context, learner)
+        };
+        if self.header.membership.iter_learners().any(is_third_copy)
+            && (from == context.node_id || context.view.find_live_peer(from).is_some())
+        {
+            return Ok(None);
         }
         Ok(self.plan_descriptor(|descriptor| {
             descriptor.pending_move = Some(ReplicaMove { from, to });

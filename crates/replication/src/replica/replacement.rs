@@ -5,6 +5,8 @@
 //! confirm the promotion. A move waits for the learner's rows before the second step. A disk replacement waits before
 //! the last, because an empty voter can commit by its [tail](super::tail), and the voter that it replaces cannot.
 
+use std::time::Duration;
+
 use zonemeta_protocol::{DiskFullness, Feature, NodeId};
 
 use super::Replica;
@@ -14,6 +16,9 @@ use crate::command::Command;
 use crate::membership::{Member, MembershipChange, Role};
 use crate::quorum::StandbyPhase;
 use crate::replica_rows::ReplicaHeader;
+
+/// A replaced extra copy survives a restart of its node, as a listed one does.
+const REPLACED_COPY_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Replica {
     /// Proposes the next step. Returns whether one is due, or will be without a change of the liveness view.
@@ -128,8 +133,34 @@ impl Replica {
         let node_id = learner.id.get_node_id();
         // A learner on this node was to replace this disk, which is attached again.
         node_id != context.node_id
-            && (self.header.descriptor.has_replica_on(node_id) || self.may_hold_second_copy(learner))
+            && (self.header.descriptor.has_replica_on(node_id)
+                || self.may_hold_second_copy(learner)
+                || self.is_replaced_extra_copy(context, learner))
             && Self::find_replacement_disk(context, learner).is_none()
+    }
+
+    /// Whether `learner` has the shard's third copy until the descriptor's extra copy is complete.
+    pub(super) fn is_replaced_extra_copy(&self, context: &ReplicaContext, learner: &Member) -> bool {
+        let descriptor = &self.header.descriptor;
+        descriptor.extra_copy.is_some()
+            && !descriptor.has_replica_on(learner.id.get_node_id())
+            && !self.is_extra_copy_complete()
+            && context.view.find_peer(learner.id.get_node_id()).is_some_and(|peer| {
+                peer.is_live
+                    || context.now.monotonic - peer.heard_at.max(peer.added_at) < REPLACED_COPY_TIMEOUT
+            })
+            && matches!(self.get_row_evidence(learner.id), RowEvidence::Unknown | RowEvidence::Present)
+    }
+
+    /// Returns the node of a live learner that this leader needs although the descriptor does not list it.
+    pub fn find_retained_copy(&self, context: &ReplicaContext) -> Option<NodeId> {
+        let mut learners = self.header.membership.iter_learners();
+        let retained = learners.find(|learner| {
+            !self.header.descriptor.has_replica_on(learner.id.get_node_id())
+                && self.is_needed(context, learner)
+                && Self::find_live_member(context, learner).is_some()
+        });
+        retained.map(|learner| learner.id.get_node_id())
     }
 
     /// While commits rest on standbys, a learner can have the only other copy of the rows on which their entries build.

@@ -160,8 +160,10 @@ impl Replica {
             }
             StandbyPhase::Joining => Some(StandbyPhase::Voting),
             StandbyPhase::Voting => {
-                let should_leave =
-                    !are_useful || self.has_better_placement(context) || self.is_split_ready(context);
+                let should_leave = !are_useful
+                    || self.has_better_placement(context)
+                    || self.are_standbys_irreplaceable(context, absent)
+                    || self.is_split_ready(context);
                 (should_leave && self.can_standbys_leave(context)).then_some(StandbyPhase::Leaving)
             }
             StandbyPhase::Leaving => Some(StandbyPhase::Retired),

@@ -233,6 +233,24 @@ impl Replica {
             && self.header.membership.iter_voters().all(|voter| voter.id == absent || is_reliable(voter))
     }
 
+    /// Whether a standby's node is being removed, and too few nodes will remain to replace it. Waiting would not keep the
+    /// shard protected, but only the decommission from ending.
+    pub(super) fn are_standbys_irreplaceable(&self, context: &ReplicaContext, absent: ReplicaId) -> bool {
+        let membership = &self.header.membership;
+        let is_emptied = |node_id| context.emptied_nodes.contains(&node_id);
+        let mut standby_nodes = membership.standbys.iter().map(|standby| standby.id.get_node_id());
+        let Some(emptied_node) = standby_nodes.find(|&node_id| is_emptied(node_id)) else { return false };
+        let has_candidates = |voter: ReplicaId, required_count| {
+            let voter_node = context.map.find_node(voter.get_node_id());
+            let neighbors = voter_node.into_iter().flat_map(|node| context.map.iter_zone_neighbors(node));
+            let candidates = neighbors.filter(|node| !is_emptied(node.id) && !self.is_voter_node(node.id));
+            candidates.take(required_count).count() == required_count
+        };
+        let is_replaceable = self.is_in_absent_zone(context, emptied_node) && has_candidates(absent, 2)
+            || membership.iter_voters().all(|voter| voter.id == absent || has_candidates(voter.id, 1));
+        !is_replaceable && self.are_other_voters_reliable(context, absent)
+    }
+
     /// Whether the standbys should leave for nodes that the search has found.
     pub(super) fn has_better_placement(&self, context: &ReplicaContext) -> bool {
         let Some((Placement { absent, nodes }, present_nodes)) =

@@ -30,6 +30,8 @@ pub struct ShardState {
     measured_at: u64,
     move_done_at: u64,
     extra_copy_done_at: u64,
+    /// The leader retains it until `extra_copy_done_at`.
+    replaced_copy: Option<NodeId>,
 }
 
 pub struct Model {
@@ -209,6 +211,7 @@ impl Model {
                     && self.round >= state.extra_copy_done_at,
                 standby_nodes: self.has_standbys.then(|| self.choose_standbys(descriptor)),
                 single_voter_time_s: self.measure_single_voter_time(descriptor).as_secs() as u32,
+                retained_copy: state.replaced_copy.filter(|_| self.round < state.extra_copy_done_at),
                 ..self.build_load(state.operation_rate * factor)
             };
             if self.round >= state.measured_at && self.has_quorum(descriptor) {
@@ -300,7 +303,12 @@ impl Model {
                 self.shards[index].move_done_at = done_at;
             }
             PlannedAction::Change(ShardChange::SetExtraCopy(node_id)) => {
-                descriptor.extra_copy = node_id;
+                let replaced = std::mem::replace(&mut descriptor.extra_copy, node_id);
+                let state = &mut self.shards[index];
+                state.replaced_copy = match self.round >= state.extra_copy_done_at {
+                    true => node_id.and(replaced),
+                    false => node_id.and(state.replaced_copy),
+                };
                 self.shards[index].extra_copy_done_at = done_at;
             }
             PlannedAction::Change(other) => panic!("unexpected change {other:?}"),
