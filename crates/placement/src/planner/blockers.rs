@@ -40,12 +40,10 @@ pub fn find_blockers(input: &PlannerInput, node_ids: &[NodeId]) -> Vec<Blocker> 
         {
             add_blocker(cluster.nodes[node].id, cause, shard.descriptor.id);
         }
-        let find_node = |node_id: Option<NodeId>| cluster.find_node(node_id?);
-        if let Some(node) = find_node(shard.load.and_then(|load| load.retained_copy))
+        if let Some(node) = find_retained_copy(&cluster, shard)
             && is_selected[node]
             && cluster.nodes[node].state.mode == NodeMode::Decommissioning
-            && find_node(shard.descriptor.extra_copy)
-                .is_none_or(|target| !cluster.nodes[target].is_available())
+            && !is_extra_copy_available(&cluster, shard)
             && let Some(cause) = copy_blocker
         {
             add_blocker(cluster.nodes[node].id, cause, shard.descriptor.id);
@@ -88,6 +86,15 @@ pub fn find_blockers(input: &PlannerInput, node_ids: &[NodeId]) -> Vec<Blocker> 
         }
     }
     blockers.into_values().collect()
+}
+
+fn find_retained_copy(cluster: &Cluster, shard: &Shard) -> Option<usize> {
+    cluster.find_node(shard.load?.retained_copy?)
+}
+
+fn is_extra_copy_available(cluster: &Cluster, shard: &Shard) -> bool {
+    let holder = shard.descriptor.extra_copy.and_then(|node_id| cluster.find_node(node_id));
+    holder.is_some_and(|holder| cluster.nodes[holder].is_available())
 }
 
 fn is_remaining(node: &Node) -> bool {
@@ -157,9 +164,9 @@ fn find_move_blocker(
         let extra_copy_zone =
             cluster.find_complete_extra_copy(shard).map(|holder| cluster.nodes[holder].zone);
         let is_third_copy_needed = extra_copy_zone == Some(cluster.nodes[node].zone);
-        let retained_copy = shard.load.and_then(|load| cluster.find_node(load.retained_copy?));
+        let retained_copy = find_retained_copy(cluster, shard);
         if retained_copy.is_some_and(|holder| cluster.nodes[holder].zone == cluster.nodes[node].zone) {
-            return None;
+            return copy_blocker.filter(|_| !is_extra_copy_available(cluster, shard));
         }
         return if is_third_copy_needed { copy_blocker } else { Some(BlockerCause::NoDiskSpace) };
     };

@@ -253,6 +253,44 @@ fn replace_extra_copies_of_decommissioning_node_before_dropping_them() {
     }
 }
 
+/// In zones of two, no other node can take the copy, so the decommission waits and names the cause.
+#[test]
+fn keep_retained_copy_if_target_of_its_replacement_fails() {
+    for zone_size in [2, 4] {
+        let mut model = Model::new([zone_size; 3], 16, 3);
+        let node_id = model.list_zone(1)[0];
+        model.stop_nodes(&model.list_zone(0));
+        model.run_rounds(1_000);
+        let shard =
+            model.input.map.shards.iter().find(|shard| shard.nodes.contains(&node_id)).unwrap().clone();
+        let find_spare =
+            |zone| model.list_zone(zone).into_iter().find(|id| !shard.nodes.contains(id)).unwrap();
+        let [retained, target] = [1, 2].map(find_spare);
+        model.set_modes(&[if zone_size == 2 { node_id } else { retained }], NodeMode::Decommissioning);
+        model.update_descriptor(shard.id).extra_copy = Some(target);
+        model.get_node(target).health = NodeHealth::Down(Duration::from_secs(20));
+        model.input.loads.retain(|&id, _| id == shard.id);
+        model.input.settings.max_copies_per_node = 1000;
+        let load = model.input.loads.get_mut(&shard.id).unwrap();
+        (load.retained_copy, load.is_extra_copy_complete) = (Some(retained), false);
+        let change = plan_changes(&model.input).into_iter().find(|change| change.shard_id == shard.id);
+        let action = change.map(|change| change.action);
+        if zone_size == 2 {
+            assert_eq!(action, None);
+            let blockers = zonemeta_placement::find_blockers(&model.input, &[node_id]);
+            assert!(
+                blockers.iter().any(|blocker| blocker.cause == BlockerCause::HoldsStandby),
+                "{blockers:?}"
+            );
+        } else {
+            let Some(PlannedAction::Change(ShardChange::SetExtraCopy(Some(new_target)))) = action else {
+                panic!("action is {action:?}")
+            };
+            assert!(![retained, target].contains(&new_target));
+        }
+    }
+}
+
 /// Before cluster version 8, a leader would drop the replaced copy at once.
 #[test]
 fn keep_extra_copies_of_live_node_until_its_decommission_loses_no_third_copy() {
