@@ -1,7 +1,7 @@
 # An independent check of the checkers' exemptions
 
 Each exemption below was added after a failing run, by the author of the check. A model that wrote none of them read each commit, the present check and the behavior that it excuses.
-The question was whether a run that breaks a promise can pass because of it. Except where a run is named, the verdicts rest on reading.
+The question was whether a run that breaks a promise can pass because of it. The verdicts rest on reading.
 
 ## Narrowed
 
@@ -17,7 +17,7 @@ The question was whether a run that breaks a promise can pass because of it. Exc
 |---|---|
 | A node may abandon its disk within 10 s after a rollback that counted as repaired (`b5a51022`, `3656af19`) | That disk did lose synced writes, and a witness of them can be in flight whether or not the run delays messages. The disk then counts as damaged again, so all later checks apply. A false witness is excused only on that node, and in those 10 s |
 | The bound of the lifecycle clock's lag includes drift (`b5a51022`) | 20 s at a rate error of 10% are the 2 s that it adds |
-| No repair is required after a failed promotion at cluster version 6 (`9893bec4`) | It covers a real limit, which is documented: the repair would stop a node of 0.3.0. It applies only before the upgrade, with a zone lost and a leader that lists a failed target as a voter. Service is still required |
+| No repair is required after a failed promotion at cluster version 6 (`9893bec4`) | It covers a real limit, which is documented: the repair would stop a node of 0.3.0. It applies only before the upgrade, with a zone lost and a leader that lists a failed target as a voter. Service is still required, also after a further failure, which is how seed 98626 showed the limit |
 | Any two reboots may get a waiver (`8726b667`) | It is wider than the listed waits, which need an arbiter or the third voter among the rebooted nodes. Only the protocol's own state shows the arbiters. Single reboots get none, and `waits.rs` has the listed pairs as scenarios |
 | A verification that finds injected damage is repeated (`cfb6381c`) | The repetitions are limited, and the last must have equal digests and no damage |
 | 60 s for the catch-up after a long outage (`5bbfa4cb`) | No promise bounds a catch-up at 256 KiB/s. The recovery and all final checks are still required |

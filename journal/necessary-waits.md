@@ -55,6 +55,6 @@ A later model-run review went through the other listed waits. These remain.
 | Old rows of 0.2.0 on a full disk | [Without the flush](bugs/old-rows-block-start-on-full-disk.md), a recovery could choose a survivor without rows |
 | `admin recover` is killed after its fence | A fenced node cannot tell that from a command that has recovered the shard on nodes that it does not reach. Resuming would then give the shard two histories. Repeating the command ends the wait |
 | A link's only arbiter is removed or fails | It may only be cut off, and [confirm the suspension](bugs/decommission-removes-needed-arbiter.md#what-remains) to a restored disk. A restarted spare cannot end the suspension earlier, because it [has forgotten](bugs/unneeded-suspension-blocks-extra-copies.md) whether the peer needs it |
-| Logged writes between two distant clocks, without a recent third | The leader sees the same if either clock is wrong. The earlier date would break a `resolved_time` that it has given, and the later one would expire records early. See [the options](dating-changes.md#options-for-two-clocks) |
+| Logged writes between two distant clocks, without a recent third | The leader sees the same if either clock is wrong. A wrong earlier clock would make changes and records expire early, and a wrong later one would expire the whole log. See [the options](dating-changes.md#options-for-two-clocks) |
 | An empty bucket stays fenced while a shard is unavailable | That shard may hold an object, so the deletion cannot commit. An abort was tried: released clients that have joined the attempt report `bucket_not_empty` for an empty bucket, and the controller cannot tell their reads of the catalog from others |
 | The controller's only copy has a damaged block, or no copy is left | A recovery is safe from any prefix of the log, but erased rows are no prefix. A missing hold or grace period lets garbage collection delete a backup's bytes, a missing fence lets a write commit after `not_committed`, and a missing catalog row hides a bucket. The nodes have copies of only the map and the catalog. Rebuilding the rest from the shards is possible in principle, and not built (`known_issue_recover_no_controller_from_damaged_survivor`) |

@@ -49,12 +49,22 @@ The last run got 400 to 4,500 seeds per minute beside the release's other tests.
 | 6878 | Check | After a power loss of all nodes, a leader's clock ran 10% slow, and added 2 s to the lag of the lifecycle clock | The bound includes that drift |
 | 17849, 63277 | Check | A peer's witness proved a real rollback 2 s and 7 ms after its repair, and the node abandoned the disk | Allowed within 10 s of the rollback. The disk then counts as damaged again |
 | 33094 | Check | The child of a missed split waited with its parent. The operator read only the child's status, which named no node | It reads the parent's too |
-| 78175 | Not confirmed | After a zone's return, seven creations of an existing bucket got `outcome_unknown` with "already exists", each within 25 ms. The check allows six, for one stale connection per client, but five processes had restarted | Open. No answer was wrong |
-| 89408 | Stall | After the loss and the removal of one node, the decommission of another did not end within 30 s. Every shard served | Not diagnosed |
-| 98626 | Outage | Under lasting faults, one shard accepted no write for 10 s | Not diagnosed |
+| 78175 | Check | After a zone's return, seven creations of an existing bucket got `outcome_unknown` with "already exists", each within 25 ms. The check allows six, for one stale connection per client. The controller's leadership moved meanwhile, so each of the four clients met two | [Explained](#the-last-three-seeds). No answer was wrong |
+| 89408 | Stall | After the loss and the removal of one node, the decommission of another did not end within 30 s. Every shard served | [Explained](#the-last-three-seeds): it was still progressing |
+| 98626 | Outage | Under lasting faults, one shard accepted no write for 10 s | [Explained](#the-last-three-seeds): a failed promotion at cluster version 6 |
 
 One wrong answer was found on real processes instead: a restart added the host's uptime to the lifecycle clock. No check bounded `modified_at` from above.
 One does now while the clocks are correct, and it finds that bug in seed 10.
+
+## The last three seeds
+
+Seeds change their meaning with the code, so these were traced later on a build of `d60a295d`, where all three fail again.
+
+| Seed | Trace | Verdict |
+|---|---|---|
+| 78175 | Nodes 2 and 7 had restarted without resetting their connections. Three creations went to node 2, the controller's leader, and four to node 7, which led from 40.39 s. Each was written to a dead connection first | `outcome_unknown` is right for each. The check's bound assumes one leader, and is unchanged |
+| 89408 | The run had made 17 splits and decommissioned two of three nodes, with at most two copies per node. Moves were confirmed in every 1 to 2 s from 24 s on, 42 in all. The last ended at 45.7 s, so the removal delay of 5 s outlasted the deadline of 48.8 s | No stall. A slot stays idle until the next plan, which matters only for shards that are copied within a second |
+| 98626 | At cluster version 6, a move's target stalled during its promotion, in a zone's outage. The shard served on one voter and its standbys, [without repair](bugs/promotion-of-failed-target.md). The next failure was that of a standby | A real outage, and a known issue until `admin upgrade` |
 
 ## Deliberate bugs
 

@@ -27,5 +27,6 @@ so nothing merges across it. An entry with ancestors keeps its index when its pr
 **What remains.** By reading: an arbiter reports at most 32 starts that relied on a suspension. If the lost zone returns during a longer loop, that audit fails, and the returned voter cannot vouch until the process has been ready.
 The third voter still can.
 
-**Tests.** `serve_after_crash_loop_during_outage`, `serve_after_300_starts_without_a_heartbeat`, `vouch_for_first_start_after_any_number_of_descendants` and
+**Tests.** `serve_after_crash_loop_during_outage`, `serve_when_zone_is_lost_during_crash_loop`, `serve_after_crash_loop_of_any_process_after_second_failure`,
+`serve_after_300_starts_without_a_heartbeat`, `vouch_for_first_start_after_any_number_of_descendants` and
 `merge_no_start_of_a_copy_into_those_of_the_outdated_directory`.

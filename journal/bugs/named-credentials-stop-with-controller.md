@@ -22,10 +22,11 @@ That caller still waits for a new read, so a revocation takes as long as before.
 | Y | Zone a is cut off. In b and c, `revoke alice` returns, as it must while one zone is lost |
 
 The servers of zone a have the same disks, messages and clocks in both. In Y they must refuse `alice` from T plus her timeout on, so they refuse her in X. An exception for `admin recover` would let a revoked
-administrator fork the cluster in Y. The same holds for a server that has restarted, which cannot show how old a stored copy is, and for a controller that waits for a waiver, whose running voters may have lost the revocation with a rollback.
+administrator fork the cluster in Y. The same holds for a controller that waits for a waiver, whose running voters may have lost the revocation with a rollback.
 
 | Option | Why not |
 |---|---|
 | A longer default, or one for administrators | A revoked credential would work for longer than promised |
+| A server stores its copy | After a reboot, no clock shows its age. After a restart of the process one does, but a restarted server promises to accept nothing until it has read the controller's state |
 | `revoke` waits for every server | It would not return while a zone is down |
 | A majority of all nodes acknowledges a revocation, and renews the copies | It would serve tenants when two of the controller's voters fail in a large cluster, but not X. It needs a second quorum protocol, with its own membership. Not built |

@@ -22,7 +22,8 @@ promotion is unconfirmed, so this needs cluster version 7.
 
 A zone of two nodes has no node for the copy, and waited at first. The leader's rule needs only another zone than its own, so the planner now uses that of the absent voter too.
 A shard that serves on one voter has a live standby outside the leader's zone, so one of the two zones has a node (`add_extra_copy_in_absent_zone_if_that_of_failed_target_has_two_nodes`,
-`replace_absent_voter_after_target_failed_in_zone_of_two_nodes`). At cluster version 6 the shard still serves without repair: a node of 0.3.0 would stop at that entry.
+`replace_absent_voter_after_target_failed_in_zone_of_two_nodes`). At cluster version 6 the shard still serves without repair: a node of 0.3.0 would stop at that entry (`known_issue_repair_no_failed_promotion_at_cluster_version_6`).
+Confirming without the copy would erase the only rows outside the leader's zone. Refusing such promotions would leave the move pending, which blocks the shard's extra copy and any decommission.
 
 Tests: `replace_target_that_failed_after_its_promotion_by_a_later_extra_copy`, `add_extra_copy_in_zone_of_target_that_failed_after_its_promotion`.
 

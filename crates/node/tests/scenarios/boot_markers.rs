@@ -86,8 +86,49 @@ fn serve_after_300_starts_without_a_heartbeat() {
     let (mut cluster, [lost, restarted, _], spares) = start_six_nodes();
     power_off_nodes(&mut cluster, &[lost, spares[0]]);
     cluster.run_for(6 * SECOND);
-    (0..300).for_each(|_| restart_processes(&mut cluster, &[restarted], STEP));
+    for _ in 0..300 {
+        restart_processes(&mut cluster, &[restarted], STEP);
+        cluster.run_for(STEP);
+        assert!(cluster[restarted].get_node().is_some());
+    }
     assert_writable_within(&mut cluster, 3 * SECOND, 2);
+}
+
+fn run_crash_loop(cluster: &mut Cluster, node_id: NodeId, start_count: u32, downtime: Duration) {
+    for start_index in 0..start_count {
+        // The offsets meet each step of the peers' suspensions.
+        restart_processes(cluster, &[node_id], downtime + 13 * start_index * MILLISECOND);
+        cluster.run_for(300 * MILLISECOND);
+    }
+}
+
+#[test]
+fn serve_when_zone_is_lost_during_crash_loop() {
+    for (has_spares, downtime) in [(false, STEP), (false, 3 * SECOND), (true, STEP), (true, SECOND)] {
+        let (mut cluster, [lost, restarted, third]) = Cluster::start();
+        let spares = [lost, restarted, third].map(|node_id| has_spares.then(|| cluster.add_node(node_id)));
+        cluster.put_values(SHARD, 5, 1);
+        cluster.run_for(2 * SECOND);
+        run_crash_loop(&mut cluster, restarted, 40, downtime);
+        power_off_nodes(&mut cluster, &Vec::from_iter([lost].into_iter().chain(spares[0])));
+        run_crash_loop(&mut cluster, restarted, 20, downtime);
+        cluster.run_for(3 * SECOND);
+        assert!(cluster.find_leader(SHARD).is_some(), "has_spares={has_spares}, downtime={downtime:?}");
+        assert_writable_within(&mut cluster, SECOND, 2);
+    }
+}
+
+#[test]
+fn serve_after_crash_loop_of_any_process_after_second_failure() {
+    for (index, downtime) in (0..3).flat_map(|index| [(index, STEP), (index, SECOND)]) {
+        let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|_| ());
+        cluster[follower].power_off();
+        assert_writable_within(&mut cluster, 2 * SECOND, 2);
+        run_crash_loop(&mut cluster, [leader, standbys[0], standbys[1]][index], 40, downtime);
+        cluster.run_for(3 * SECOND);
+        assert!(cluster.find_leader(SHARD).is_some(), "index={index}, downtime={downtime:?}");
+        assert_writable_within(&mut cluster, SECOND, 3);
+    }
 }
 
 /// The third voter loses the state that the lost one had delegated. Its check lasts until both vouch for each other.

@@ -207,6 +207,20 @@ fn replace_target_that_failed_after_its_promotion_by_a_later_extra_copy() {
     assert_writable_within(&mut cluster, 2 * SECOND, 3);
 }
 
+#[test]
+#[should_panic(expected = "the move does not end")]
+fn known_issue_repair_no_failed_promotion_at_cluster_version_6() {
+    let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|settings| {
+        settings.initial_cluster_version = zonemeta_protocol::MIN_WIRE_VERSION
+    });
+    let target = cluster.add_node(follower);
+    fail_target_in_joint_configuration(&mut cluster, leader, [follower, target]);
+    cluster.put_values(SHARD, 5, 2);
+    cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(standbys[1])));
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.find_replica(follower, SHARD).is_none(), "the move does not end");
+}
+
 /// The zone of the move has no third node, and the standbys are in that of the absent voter.
 #[test]
 fn replace_absent_voter_after_target_failed_in_zone_of_two_nodes() {

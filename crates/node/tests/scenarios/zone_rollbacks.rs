@@ -250,9 +250,12 @@ fn serve_when_two_members_of_a_zone_have_the_bound_of_wiped_disks() {
 #[test]
 fn name_standby_whose_answer_would_replace_the_bound_of_a_wiped_disk() {
     let Outage { mut cluster, leader, follower, standbys, .. } = start_with_bound_of_leader_zone();
-    cluster[leader].wipe_disk();
-    cluster[standbys[0]].power_off();
+    [leader, standbys[0]].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
     cluster.network.remove_all_rules();
+    // The follower renews its bound, and only the standby in its own zone answers.
+    cluster.network.hold_packets(move |header| header.from == standbys[0] && header.shard_id == Some(SHARD));
+    cluster.run_for(3 * SECOND);
+    cluster[standbys[0]].power_off();
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.find_leader(SHARD), None);
     assert_eq!(cluster.find_replica(follower, SHARD).unwrap().awaited_nodes, [standbys[0]]);
