@@ -46,7 +46,7 @@ class MockNodes:
         self.checks.append(get_host(pool))
         return self.states.get(get_host(pool)) in (None, "idle")
 
-    def answer_request(self, pool, _path, body, timeout_s, _connect_timeout_s):
+    def answer_request(self, pool, _path, body, timeout_s, _connect_timeout_s, _check_attempt):
         request, state = json.loads(body), self.states.get(get_host(pool))
         self.attempts.append(get_host(pool))
         self.advance_time(0.001)

@@ -101,7 +101,7 @@ def open_client(request, host):
         def get_connected_ips():
             if request.param == "stream":
                 return [peer.address[0] for peer in client._grpc_transport._channels]
-            peers = client._streams._streams if request.param == "asyncio" else client._transport._pools
+            peers = client._streams._streams if request.param == "asyncio" else client._failover._pools
             return [peer.address[0] for peer in peers]
 
         return types.SimpleNamespace(put_object=put_object, get_connected_ips=get_connected_ips)

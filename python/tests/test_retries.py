@@ -184,7 +184,7 @@ def test_limit_the_connection_attempt_of_a_bucket_change(node, monkeypatch):
 def test_wait_for_silent_nodes_no_longer_than_the_timeout(monkeypatch, timeout_s):
     delays_s = []
 
-    def time_out(_pool, _path, _body, response_timeout_s, _connect_timeout_s):
+    def time_out(_pool, _path, _body, response_timeout_s, _connect_timeout_s, _check_attempt):
         delays_s.append(response_timeout_s)
         raise TimeoutError
 

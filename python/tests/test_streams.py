@@ -47,7 +47,7 @@ def test_apply_each_write_once_through_the_loss_of_a_zone(private_cluster):
         def generate_puts():
             for index in range(3000):
                 if index == 1500:
-                    address = str(client._grpc_transport._selector._current)
+                    address = str(client._failover._selector._current)
                     private_cluster.kill_zone(
                         private_cluster.nodes[private_cluster.http_addresses.index(address)]["zone"]
                     )

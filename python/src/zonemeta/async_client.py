@@ -2,15 +2,17 @@
 
 import asyncio
 import os
+import threading
+import time
 from collections.abc import AsyncIterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, Self, TypeVar
 
 from zonemeta.base_client import BaseClient
 from zonemeta.calls import Call, Listing
 from zonemeta.errors import build_error
 from zonemeta.permit_queue import PermitQueue
-from zonemeta.retry import RetrySchedule
+from zonemeta.retry import Request, RetrySchedule
 
 # The operations on one key. Listings use HTTP, because a page would delay the other calls of the stream.
 STREAMED_OPERATIONS = {
@@ -45,17 +47,17 @@ class AsyncClient(BaseClient):
         if not 1 <= max_call_count <= MAX_CALL_COUNT:
             raise ValueError(f"max_call_count is {max_call_count}; expected 1 to {MAX_CALL_COUNT}")
         super().__init__(endpoints, credentials, timeout_s, attempt_timeout_s, pool_size)
-        self._streams = AsyncTransport(endpoints, credentials, attempt_timeout_s, self._response_margin_s)
+        self._streams = AsyncTransport(self._failover, credentials, self._response_margin_s)
         self._max_call_count, self._permits = max_call_count, PermitQueue(max_call_count)
         # It starts a thread only if none is idle.
-        self._executor = ThreadPoolExecutor(max_call_count, "zonemeta-http")
-        self._is_closed = False
+        self._executor = ThreadPoolExecutor(max_call_count + 1, "zonemeta-http")
+        # One attempt of a cancelled call runs to its end, so that it can reveal a failed peer.
+        self._detached_attempt: Future[list[Any]] | None = None
 
     async def close(self) -> None:
         """Calls in progress make no further attempt."""
-        self._is_closed = True
+        self._failover.close()
         self._executor.shutdown(wait=False)
-        self._transport.close()
         await self._streams.close()
 
     async def __aenter__(self) -> Self:
@@ -87,17 +89,37 @@ class AsyncClient(BaseClient):
 
     async def _send_attempt(self, call: Call[Any], schedule: RetrySchedule) -> list[Any]:
         requests, remaining_s = schedule.unfinished, schedule.remaining_s
-        if self._is_closed:
+        if self._failover.is_closed:
             return [build_error("invalid_argument", "the client is closed") for _ in requests]
         if call.operation in STREAMED_OPERATIONS:
             return [await self._streams.send_request(call.operation, requests[0].body, remaining_s)]
-        loop = asyncio.get_running_loop()
+        return await self._send_attempt_in_thread(call, requests, remaining_s)
+
+    async def _send_attempt_in_thread(self, call: Call[Any], requests: list[Request], remaining_s: float) -> list[Any]:
+        deadline, cancellation = time.monotonic() + remaining_s, threading.Event()
+
+        def send_attempt() -> list[Any]:
+            return self._send_http_attempt(call, requests, deadline - time.monotonic(), cancellation)
+
         try:
-            attempt = loop.run_in_executor(self._executor, self._send_http_attempt, call, requests, remaining_s)
+            attempt = self._executor.submit(send_attempt)
         except RuntimeError as error:
             # If only the start of a thread has failed, another thread executes the queued attempt.
             return [build_error("outcome_unknown", f"cannot start the attempt: {error}") for _ in requests]
-        return await attempt
+        result = asyncio.wrap_future(attempt)
+        try:
+            await asyncio.wait([result], timeout=remaining_s / 2)
+            if attempt.cancel():
+                return [build_error("retry_later", "cancelled calls still occupy all threads") for _ in requests]
+            return await result
+        except asyncio.CancelledError:
+            result.cancel()
+            previous = self._detached_attempt
+            if not attempt.cancel() and call.wait_s == 0 and (previous is None or previous.done()):
+                self._detached_attempt = attempt
+            else:
+                cancellation.set()
+            raise
 
     async def _iterate_listing(self, listing: Listing[T]) -> AsyncIterator[T]:
         call: Call[Any] | None = listing.first_call

@@ -13,8 +13,9 @@ from typing import Any
 from h2.exceptions import H2Error
 
 from zonemeta.errors import Error, build_error
+from zonemeta.failover import Failover
 from zonemeta.grpc_connection import GrpcConnection
-from zonemeta.resolver import Peer
+from zonemeta.resolver import Address, Peer
 from zonemeta.stream_codec import (
     DECODE_ERRORS,
     METHOD_PATH,
@@ -26,6 +27,7 @@ from zonemeta.stream_codec import (
 
 # The server starts on the first requests of a burst while the client encodes the others.
 MAX_WRITE_BYTES = 16 << 10
+LOOKUP_POLL_INTERVAL_S = 0.002
 # A header that cannot be encoded raises UnicodeError.
 STREAM_ERRORS = (OSError, UnicodeError, H2Error, *DECODE_ERRORS)
 
@@ -39,6 +41,15 @@ async def fetch_codec(connection: GrpcConnection) -> StreamCodec:
     return StreamCodec(responses)
 
 
+async def resolve_address(peer: Peer, timeout_s: float) -> Address:
+    """Like `Peer.resolve_address`. It polls, because the application may keep the loop's default executor busy."""
+    lookup, wait_s = peer.start_dial_lookup(timeout_s)
+    deadline = time.monotonic() + wait_s
+    while lookup is not None and not lookup.has_ended.is_set() and time.monotonic() < deadline:
+        await asyncio.sleep(LOOKUP_POLL_INTERVAL_S)
+    return peer.get_dial_address(lookup)
+
+
 @dataclass
 class StreamSettings:
     """What the streams of one client share."""
@@ -46,6 +57,7 @@ class StreamSettings:
     tls_context: ssl.SSLContext | None
     attempt_timeout_s: float
     response_margin_s: float
+    failover: Failover
     codec: StreamCodec | None = None
     tasks: set[asyncio.Task[None]] = field(default_factory=set)
 
@@ -54,8 +66,9 @@ class StreamSettings:
 class PendingCall:
     operation: str
     body: Mapping[str, Any]
-    # When the node must answer.
-    deadline: float
+    started_at: float
+    # The node must answer this long after `started_at`.
+    timeout_s: float
     result: asyncio.Future[Any]
     timer: asyncio.TimerHandle
     is_sent: bool = False
@@ -70,7 +83,7 @@ class CallStream:
         self._peer, self._settings, self._loop = peer, settings, asyncio.get_running_loop()
         self._is_connected = False
         self._call_ids = itertools.count()
-        # A cancelled call stays until its response or its timer, so that it can reveal a silent peer.
+        # A cancelled call stays until its response or its timer, so that it can reveal a failed peer.
         self._calls: dict[int, PendingCall] = {}
         self._unsent_ids: deque[int] = deque()
         self._has_unsent_calls = asyncio.Event()
@@ -86,7 +99,7 @@ class CallStream:
         timer = self._loop.call_later(timeout_s + self._settings.response_margin_s, self._expire_call, call_id)
         if not self._calls:
             self._silent_since = now
-        self._calls[call_id] = PendingCall(operation, body, now + timeout_s, result, timer)
+        self._calls[call_id] = PendingCall(operation, body, now, timeout_s, result, timer)
         if self.failure_reason is None:
             self._unsent_ids.append(call_id)
             self._has_unsent_calls.set()
@@ -112,7 +125,12 @@ class CallStream:
             error = build_error("outcome_unknown", f"no valid response from {self._peer}: {reason}")
         else:
             error = build_error("retry_later", f"cannot send to {self._peer}: {reason}")
-        self._finish_call(call_id, error)
+        self._finish_attempt(call_id, error, has_response=False)
+
+    def _finish_attempt(self, call_id: int, result: Any, has_response: bool) -> None:
+        call = self._calls[call_id]
+        self._finish_call(call_id, result)
+        self._settings.failover.record_attempt(self._peer, call.started_at, call.timeout_s, [result], has_response)
 
     def _finish_call(self, call_id: int, result: Any) -> None:
         call = self._calls.pop(call_id)
@@ -147,7 +165,7 @@ class CallStream:
     async def _connect_peer(self) -> tuple[GrpcConnection, StreamCodec]:
         """Returns once the server has accepted the stream, so that a call to an unreachable one counts as unsent."""
         context, resolver = self._settings.tls_context, self._peer.resolver
-        ip, port = await asyncio.to_thread(self._peer.resolve_address, self._settings.attempt_timeout_s)
+        ip, port = await resolve_address(self._peer, self._settings.attempt_timeout_s)
         with contextlib.ExitStack() as cleanup:
             async with asyncio.timeout(self._settings.attempt_timeout_s):
                 host_name = None if context is None else resolver.host
@@ -174,11 +192,10 @@ class CallStream:
         while self._unsent_ids and size_bytes < MAX_WRITE_BYTES:
             if (call := self._calls.get(call_id := self._unsent_ids.popleft())) is None:
                 continue
+            remaining_s = call.started_at + call.timeout_s - now
             if call.result.cancelled():
                 self._finish_call(call_id, None)
-            elif isinstance(
-                message := codec.encode_request(call_id, call.operation, call.body, call.deadline - now), Error
-            ):
+            elif isinstance(message := codec.encode_request(call_id, call.operation, call.body, remaining_s), Error):
                 self._finish_call(call_id, message)
             else:
                 call.is_sent, size_bytes = True, size_bytes + len(message)
@@ -189,5 +206,7 @@ class CallStream:
 
     def _handle_response(self, response: Any) -> None:
         if (call := self._calls.get(response.call_id)) is not None:
-            self._finish_call(response.call_id, decode_result(response, call.operation, call.body))
+            self._finish_attempt(
+                response.call_id, decode_result(response, call.operation, call.body), has_response=True
+            )
         self._silent_since = time.monotonic()

@@ -33,6 +33,8 @@ class Call(Generic[T]):
     is_batch: bool = False
     # How long the node may hold the request. It extends each timeout.
     wait_s: float = 0
+    # Multiplies `attempt_timeout_s` for the next HTTP attempt.
+    attempt_timeout_factor: int = 1
 
     def get_result(self) -> T:
         return self.convert_results([request.result for request in self.requests])

@@ -53,11 +53,11 @@ class Client(BaseClient):
         pool_size: int = 32,
     ) -> None:
         super().__init__(endpoints, credentials, timeout_s, attempt_timeout_s, pool_size)
-        self._grpc_arguments = (list(endpoints), credentials, self._response_margin_s)
+        self._grpc_arguments = (self._failover, credentials, self._response_margin_s)
         self._grpc_transport: GrpcTransport | None = None
 
     def close(self) -> None:
-        self._transport.close()
+        self._failover.close()
         if (transport := self._grpc_transport) is not None:
             self._grpc_transport = None
             transport.close()

@@ -22,6 +22,7 @@ from zonemeta.resolver import Peer
 
 RECEIVE_BYTES = 64 << 10
 MAX_RESPONSE_BYTES = 256 << 20
+CHECK_INTERVAL_S = 0.25
 CALL_ID_HEADER = "zonemeta-call-id"
 # Windows lacks `poll`, and `select` fails for high descriptors elsewhere.
 Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
@@ -69,17 +70,34 @@ class ConnectionPool:
         while connection := self._take_idle_connection():
             connection.close()
 
-    def post_request(self, path: str, body: bytes, timeout_s: float, connect_timeout_s: float = math.inf) -> Response:
-        """The response's body is truncated if the node closed the connection."""
-        return self._send_request(f"POST {path}", body, timeout_s, connect_timeout_s)
+    def post_request(
+        self,
+        path: str,
+        body: bytes,
+        timeout_s: float,
+        connect_timeout_s: float = math.inf,
+        check_attempt: Callable[[], None] = lambda: None,
+    ) -> Response:
+        """The response's body is truncated if the node closed the connection.
+
+        Calls `check_attempt`, which may raise `OSError`, after each `CHECK_INTERVAL_S` without a byte of the response.
+        """
+        return self._send_request(f"POST {path}", body, timeout_s, connect_timeout_s, check_attempt)
 
     def check_health(self, timeout_s: float) -> bool:
         try:
-            return self._send_request("GET /health", b"", timeout_s, timeout_s).status == HTTPStatus.OK
+            return self._send_request("GET /health", b"", timeout_s, timeout_s, lambda: None).status == HTTPStatus.OK
         except OSError:
             return False
 
-    def _send_request(self, method_and_path: str, body: bytes, timeout_s: float, connect_timeout_s: float) -> Response:
+    def _send_request(
+        self,
+        method_and_path: str,
+        body: bytes,
+        timeout_s: float,
+        connect_timeout_s: float,
+        check_attempt: Callable[[], None],
+    ) -> Response:
         deadline, pid, call_id = time.monotonic() + timeout_s, os.getpid(), os.urandom(8).hex()
         connection = self._take_idle_connection() or self._open_connection(min(timeout_s, connect_timeout_s))
         endpoint = self.peer.resolver.endpoint
@@ -87,7 +105,7 @@ class ConnectionPool:
         is_reusable = False
         try:
             send_bytes(connection, f"{header}Content-Length: {len(body)}\r\n\r\n".encode() + body, deadline)
-            response = read_response(connection, deadline)
+            response = read_response(connection, deadline, check_attempt)
             # Release 0.2.0 does not repeat the header.
             if response.call_id not in (None, call_id.encode()):
                 raise OSError(f"{CALL_ID_HEADER} is {response.call_id!r}; expected {call_id!r}")
@@ -178,11 +196,22 @@ def compute_remaining_time(deadline: float) -> float:
     return remaining_s
 
 
-def read_response(connection: socket.socket, deadline: float) -> Response:
+def receive_chunk(connection: socket.socket, deadline: float, check_attempt: Callable[[], None]) -> bytes:
+    while True:
+        check_at = min(deadline, time.monotonic() + CHECK_INTERVAL_S)
+        try:
+            return run_socket_operation(connection, lambda: connection.recv(RECEIVE_BYTES), check_at)
+        except TimeoutError:
+            if check_at == deadline:
+                raise
+        check_attempt()
+
+
+def read_response(connection: socket.socket, deadline: float, check_attempt: Callable[[], None]) -> Response:
     response, size_bytes = Response(), 0
     parser = httptools.HttpResponseParser(response)
     while not response.is_complete:
-        if not (chunk := run_socket_operation(connection, lambda: connection.recv(RECEIVE_BYTES), deadline)):
+        if not (chunk := receive_chunk(connection, deadline, check_attempt)):
             break
         if (size_bytes := size_bytes + len(chunk)) > MAX_RESPONSE_BYTES:
             raise OSError(f"the response exceeds {MAX_RESPONSE_BYTES} bytes")

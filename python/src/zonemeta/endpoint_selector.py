@@ -87,6 +87,19 @@ class EndpointSelector:
             self._current = next_peer
         return is_current
 
+    def sample_candidates(self, peer: Peer) -> list[Peer]:
+        """Returns other peers whose health to check, because `peer` has failed a check."""
+        peer.resolver.refresh_peers(MAX_FAILURE_LOOKUP_AGE_S)
+        others = [other for other in self._list_peers_after(peer) if other is not peer]
+        return random.sample(others, min(len(others), HEALTH_CHECK_COUNT))
+
+    def replace_peer(self, peer: Peer, healthy_peer: Peer, now: float) -> None:
+        """Also ends the repeatable attempts that wait for `peer`."""
+        self.clear_suspicion(healthy_peer)
+        if self._current is peer:
+            self._current = healthy_peer
+        peer.unresponsive_at = peer.replaced_at = now
+
     def _list_peers_after(self, peer: Peer) -> list[Peer]:
         """Returns all peers, with `peer` last. If it is removed, the other peers of its endpoint come first."""
         index = self._resolvers.index(peer.resolver)

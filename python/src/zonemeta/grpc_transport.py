@@ -9,8 +9,8 @@ from urllib.parse import quote
 
 import grpc
 
-from zonemeta.endpoint_selector import EndpointSelector
-from zonemeta.errors import Error, OutcomeUnknown, RetryLater, build_error
+from zonemeta.errors import Error, build_error
+from zonemeta.failover import Failover
 from zonemeta.resolver import Peer
 from zonemeta.stream_codec import (
     DECODE_ERRORS,
@@ -33,29 +33,27 @@ def fetch_codec(channel: grpc.Channel, timeout_s: float) -> StreamCodec:
 
 class GrpcTransport:
     def __init__(
-        self, endpoints: Sequence[str], credentials: str | os.PathLike[str] | None, response_margin_s: float
+        self, failover: Failover, credentials: str | os.PathLike[str] | None, response_margin_s: float
     ) -> None:
         self._credentials = None
         if credentials is not None:
             files = (Path(credentials, name).read_bytes() for name in ("ca.pem", "key.pem", "certificate.pem"))
             self._credentials = grpc.ssl_channel_credentials(*files)
-        self._selector = EndpointSelector(endpoints, credentials is not None)
+        self._failover = failover
         self._channels: dict[Peer, grpc.Channel] = {}
         self._response_margin_s = response_margin_s
         self._codec: StreamCodec | None = None
-        self._is_closed = False
 
     def close(self) -> None:
-        self._is_closed = True
         for channel in self._channels.values():
             channel.close()
 
     def send_requests(self, calls: Sequence[tuple[str, Mapping[str, Any]]], timeout_s: float) -> list[Any]:
         """Takes operation names and bodies. Returns a body or an `Error` for each."""
-        if self._is_closed:
+        if self._failover.is_closed:
             return [build_error("invalid_argument", "the client is closed") for _ in calls]
         sent_at, timeout_s = time.monotonic(), min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
-        peer, deadline = self._selector.select_peer(sent_at), sent_at + timeout_s
+        peer, deadline = self._failover.select_peer(sent_at), sent_at + timeout_s
         results: dict[int, Any] = {}
         try:
             channel = self._get_channel(peer, timeout_s)
@@ -65,15 +63,13 @@ class GrpcTransport:
             failure = build_error("retry_later", f"cannot fetch StreamCalls from {peer}: {error}")
         else:
             failure = self._run_stream(peer, channel, self._codec, calls, deadline - time.monotonic(), results)
-        now = time.monotonic()
-        served_count = sum(not isinstance(result, RetryLater | OutcomeUnknown) for result in results.values())
-        if served_count > 0:
-            self._selector.record_service(peer, now)
-        elif not results or now - sent_at >= timeout_s / 2:
-            self._selector.record_unresponsive(peer, sent_at, now)
-        if served_count < len(calls):
-            self._selector.leave_peer(peer, now)
-        return [results.get(call_id, failure) for call_id in range(len(calls))]
+        all_results = [results.get(call_id, failure) for call_id in range(len(calls))]
+        # The results of requests that could not be encoded say nothing about the peer.
+        peer_results = [result for result in all_results if getattr(result, "code", None) != "invalid_argument"]
+        if peer_results:
+            has_response = any(result is not failure for result in peer_results)
+            self._failover.record_attempt(peer, sent_at, timeout_s, peer_results, has_response)
+        return all_results
 
     def _get_channel(self, peer: Peer, timeout_s: float) -> grpc.Channel:
         # A channel may dial at any attempt.

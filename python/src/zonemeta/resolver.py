@@ -46,6 +46,9 @@ class Peer:
     unresponsive_at: float | None = None
     # Whether its latest health check has failed or is unanswered.
     is_suspect: bool = False
+    # When `Failover.monitor_peer` last started a check, and when it last found a healthy replacement.
+    checked_at: float = -math.inf
+    replaced_at: float = -math.inf
 
     def __str__(self) -> str:
         endpoint, address = self.resolver.endpoint, self.address
@@ -56,12 +59,23 @@ class Peer:
 
     def resolve_address(self, timeout_s: float) -> Address:
         """Precedes each dial, and blocks for up to `timeout_s`. Raises `OSError` if the host lacks this address."""
-        host, is_resolved = self.resolver.host, self.address is not None
-        if lookup := self.resolver.refresh_peers(MAX_DIAL_LOOKUP_AGE_S if is_resolved else 0):
-            refresh_wait_s = min(timeout_s / 4, lookup.started_at + MAX_REFRESH_WAIT_S - time.monotonic())
-            lookup.has_ended.wait(refresh_wait_s if is_resolved else timeout_s)
-            if self.address is None:
-                raise OSError(f"resolving {host} failed: {lookup.failure_reason}")
+        lookup, wait_s = self.start_dial_lookup(timeout_s)
+        if lookup is not None:
+            lookup.has_ended.wait(wait_s)
+        return self.get_dial_address(lookup)
+
+    def start_dial_lookup(self, timeout_s: float) -> tuple[Lookup | None, float]:
+        """Returns the lookup that a dial waits for, and the timeout of that wait."""
+        is_resolved = self.address is not None
+        lookup = self.resolver.refresh_peers(MAX_DIAL_LOOKUP_AGE_S if is_resolved else 0)
+        if lookup is None or not is_resolved:
+            return lookup, timeout_s
+        return lookup, min(timeout_s / 4, lookup.started_at + MAX_REFRESH_WAIT_S - time.monotonic())
+
+    def get_dial_address(self, lookup: Lookup | None) -> Address:
+        host = self.resolver.host
+        if self.address is None and lookup is not None:
+            raise OSError(f"resolving {host} failed: {lookup.failure_reason}")
         if self.address is None or self.is_removed():
             raise OSError(f"{host} no longer has this address")
         return self.address

@@ -11,6 +11,7 @@ from zonemeta.errors import Error, OutcomeUnknown, RetryLater, build_error
 
 FIRST_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 1.0
+MIN_SHORTENED_BACKOFF_S = 0.2
 # These are recorded under the request ID, so they also decide every earlier attempt.
 RECORDED_CODES = ("precondition_failed", "request_aborted", "no_such_upload", "invalid_part")
 
@@ -70,7 +71,11 @@ class RetrySchedule:
         hint_ms = max(result.retry_after_ms for result in results if isinstance(result, Error))
         delay_s = max(self._backoff_s, hint_ms / 1000) * random.uniform(1, 2)
         self._backoff_s = min(2 * self._backoff_s, MAX_BACKOFF_S)
-        return delay_s if time.monotonic() + delay_s < self._deadline else None
+        remaining_s = self._deadline - time.monotonic()
+        # A long backoff would end the call well before its timeout.
+        if remaining_s / 2 >= max(MIN_SHORTENED_BACKOFF_S, hint_ms / 1000):
+            return min(delay_s, remaining_s / 2)
+        return delay_s if delay_s < remaining_s else None
 
     def update_remaining_time(self) -> bool:
         """Returns whether any remains. A suspended or busy process sleeps longer than the delay."""

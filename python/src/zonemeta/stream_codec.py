@@ -53,7 +53,8 @@ class StreamCodec:
             fields = encode_fields(body)
             fields["timeout_ms"] = max(round(timeout_s * 1000), 1)
             data: bytes = self._request_type(call_id=call_id, **{operation: fields}).SerializeToString()
-        except (ValueError, TypeError, AttributeError) as error:
+        # The conversion of a caller's value can raise anything, which must not end the stream that other calls share.
+        except Exception as error:  # noqa: BLE001
             return build_error("invalid_argument", f"{operation} has an invalid field: {error}")
         if len(data) > MAX_REQUEST_BYTES:
             return build_error(

@@ -1,0 +1,213 @@
+"""All transports share one choice of endpoint, which learns from cancelled and from waiting calls. Mostly against mocks."""
+
+import asyncio
+import contextlib
+import json
+import random
+import select
+import socket
+import threading
+import types
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import grpc
+import pytest
+from test_async_retries import MockNode, schema  # noqa: F401
+
+import zonemeta
+from conftest import wait_until
+from zonemeta.errors import build_error
+from zonemeta.retry import Request, repeat_requests
+
+# Far above each expected duration, and below `WAIT_MS`.
+TIMEOUT_S = 25
+WAIT_MS = 60_000
+PAGE = {"changes": [], "cursor": "next", "resolved_time": "2026-01-01T00:00:00Z"}
+
+
+@pytest.fixture(autouse=True)
+def keep_endpoint_order(monkeypatch):
+    monkeypatch.setattr(random, "shuffle", lambda endpoints: None)
+
+
+class Handler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.server.check_count += 1
+        if self.server.health_status is None:
+            self.wait_for_disconnect(TIMEOUT_S)
+        else:
+            self.send_body(self.server.health_status, {})
+
+    def do_POST(self):
+        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.paths.append(self.path)
+        if body["timeout_ms"] >= self.server.min_timeouts_ms.get(self.path, 0):
+            self.send_body(
+                200,
+                PAGE
+                if self.path == "/v1/read_changes"
+                else {"results": [{"version": 1, **body.get("requests", [{}])[0]}], "partitions": []},
+            )
+        elif not self.wait_for_disconnect(body["timeout_ms"] / 1000):
+            self.send_body(503, {"error": {"code": "retry_later", "message": "timed out"}})
+
+    def wait_for_disconnect(self, timeout_s):
+        return bool(select.select([self.connection], [], [], timeout_s)[0])
+
+    def send_body(self, status, body):
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(json.dumps(body).encode())
+
+    def log_message(self, *_arguments):
+        pass
+
+
+@pytest.fixture
+def start_node():
+    def start_node(health_status=200, **min_timeouts_ms):
+        """The node never answers a health check without `health_status`, nor an operation with a shorter timeout."""
+        server = cleanup.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        server.health_status, server.check_count, server.paths = health_status, 0, []
+        server.min_timeouts_ms = {f"/v1/{operation}": value for operation, value in min_timeouts_ms.items()}
+        server.endpoint = f"127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        cleanup.callback(server.shutdown)
+        return server
+
+    with contextlib.ExitStack() as cleanup:
+        yield start_node
+
+
+@contextlib.asynccontextmanager
+async def run_stream_nodes(schema, scripts, **options):  # noqa: F811
+    async with contextlib.AsyncExitStack() as cleanup:
+        endpoints = []
+        for script in scripts:
+            server = grpc.aio.server(handlers=[MockNode(schema, script)])
+            endpoints.append(f"localhost:{server.add_insecure_port('localhost:0')}")
+            await server.start()
+            cleanup.push_async_callback(server.stop, None)
+        yield await cleanup.enter_async_context(zonemeta.AsyncClient(endpoints, **{"timeout_s": TIMEOUT_S, **options}))
+
+
+async def repeat_cancelled_call(start_call, interval_s=0.0):
+    async with asyncio.timeout(TIMEOUT_S):
+        while True:
+            with contextlib.suppress(TimeoutError):
+                return await asyncio.wait_for(start_call(), 0.2)
+            await asyncio.sleep(interval_s)
+
+
+def test_leave_a_silent_stream_although_callers_cancel(schema):  # noqa: F811
+    async def run_calls():
+        async with run_stream_nodes(schema, [["silence"], ["written"]], attempt_timeout_s=0.5) as client:
+            await repeat_cancelled_call(lambda: client.delete_object("photos", "key"), interval_s=0.7)
+
+    asyncio.run(run_calls())
+
+
+def test_dial_while_the_default_executor_is_busy(schema):  # noqa: F811
+    async def run_call():
+        async with run_stream_nodes(schema, [["written"]]) as client:
+            loop, has_finished = asyncio.get_running_loop(), threading.Event()
+            loop.set_default_executor(ThreadPoolExecutor(1))
+            loop.run_in_executor(None, has_finished.wait)
+            try:
+                await client.delete_object("photos", "key")
+            finally:
+                has_finished.set()
+
+    asyncio.run(run_call())
+
+
+def test_keep_the_stream_when_a_value_cannot_be_encoded(schema):  # noqa: F811
+    class FailingIndex(float):
+        def __index__(self):
+            raise OverflowError
+
+    async def run_calls():
+        async with run_stream_nodes(schema, [["written"]]) as client:
+            calls = [client.delete_object("photos", "key", if_version=version) for version in (FailingIndex(), 1)]
+            error, deleted = await asyncio.gather(*calls, return_exceptions=True)
+        assert (error.code, deleted.version) == ("invalid_argument", 1)
+
+    asyncio.run(run_calls())
+
+
+def test_free_the_threads_of_cancelled_feed_reads(start_node):
+    async def run_calls():
+        async with zonemeta.AsyncClient([node.endpoint], max_call_count=2, timeout_s=TIMEOUT_S) as client:
+            for count in range(1, 6):
+                read = asyncio.create_task(client.read_changes("partition", wait_ms=WAIT_MS))
+                async with asyncio.timeout(TIMEOUT_S):
+                    while len(node.paths) < count:
+                        await asyncio.sleep(0.01)
+                read.cancel()
+            await client.batch_delete_objects([zonemeta.Delete("photos", "key")])
+
+    node = start_node(read_changes=10 * WAIT_MS)
+    asyncio.run(run_calls())
+
+
+@pytest.mark.parametrize("health_status", [None, 503])
+def test_move_a_waiting_read_only_to_a_healthy_endpoint(start_node, health_status):
+    failed, other = start_node(health_status, read_changes=10 * WAIT_MS), start_node(503)
+    with ThreadPoolExecutor() as executor, zonemeta.Client([failed.endpoint, other.endpoint]) as client:
+        read = executor.submit(client.read_changes, "partition", wait_ms=WAIT_MS)
+        wait_until(lambda: other.check_count >= 2 or read.done())
+        assert (len(failed.paths), other.paths) == (1, [])
+        other.health_status = 200
+        assert read.result(TIMEOUT_S).cursor == "next"
+
+
+def test_learn_from_cancelled_http_calls(start_node):
+    async def run_calls(first_node, start_call):
+        async with zonemeta.AsyncClient([first_node.endpoint, start_node().endpoint], attempt_timeout_s=1) as client:
+            await repeat_cancelled_call(lambda: start_call(client))
+
+    node = start_node(503, read_changes=10 * WAIT_MS)
+    asyncio.run(run_calls(node, lambda client: client.read_changes("partition", wait_ms=WAIT_MS)))
+    node = start_node(200, list_partitions=10 * WAIT_MS)
+    asyncio.run(run_calls(node, lambda client: client.list_partitions("photos", max_count=1)))
+
+
+def test_end_a_waiting_read_at_the_close(start_node):
+    node = start_node(read_changes=10 * WAIT_MS)
+    with ThreadPoolExecutor() as executor:
+        with zonemeta.Client([node.endpoint]) as client:
+            read = executor.submit(client.read_changes, "partition", wait_ms=WAIT_MS)
+            wait_until(lambda: node.paths)
+        assert "closed" in str(read.exception(TIMEOUT_S))
+
+
+def test_finish_a_read_that_outlasts_an_attempt(start_node):
+    node = start_node(list_partitions=1000)
+    with zonemeta.Client([node.endpoint], timeout_s=TIMEOUT_S, attempt_timeout_s=0.3) as client:
+        assert client.list_partitions("photos", max_count=1) == []
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_pass_many_hung_endpoints_on_a_stream(cluster, is_async):
+    async def get_object():
+        async with zonemeta.AsyncClient(endpoints, **options) as client:
+            return await asyncio.gather(client.get_object("absent", "key"), return_exceptions=True)
+
+    with contextlib.ExitStack() as cleanup:
+        listeners = [cleanup.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(50)]
+        endpoints = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners] + cluster.http_addresses
+        options = {"timeout_s": TIMEOUT_S, "attempt_timeout_s": 1}
+        client = cleanup.enter_context(zonemeta.Client(endpoints, **options))
+        [result] = asyncio.run(get_object()) if is_async else client.stream_requests([zonemeta.Get("absent", "key")])
+    assert result.code == "no_such_bucket"
+
+
+def test_repeat_a_request_until_shortly_before_its_timeout(monkeypatch):
+    delays_s = []
+    clock = types.SimpleNamespace(sleep=delays_s.append, monotonic=lambda: sum(delays_s))
+    monkeypatch.setattr(zonemeta.retry, "time", clock)
+    for _ in range(100):
+        delays_s.clear()
+        repeat_requests([Request({}, is_write=False)], lambda *_: [build_error("retry_later", "")], 10)
+        assert 9.6 <= sum(delays_s) < 10
