@@ -14,9 +14,10 @@ const (
 	// The server answers at timeout_ms, so only a silent one takes this much longer.
 	maxResponseMargin = 250 * time.Millisecond
 	// A server refuses a higher timeout_ms.
-	maxAttemptTimeout = 600 * time.Second
-	firstBackoff      = 20 * time.Millisecond
-	maxBackoff        = time.Second
+	maxAttemptTimeout   = 600 * time.Second
+	firstBackoff        = 20 * time.Millisecond
+	maxBackoff          = time.Second
+	minShortenedBackoff = 200 * time.Millisecond
 	// A larger message would end the stream, and so fail the other calls.
 	maxRequestBytes = 4<<20 - 64
 )
@@ -36,8 +37,8 @@ type call struct {
 	isAmbiguous bool
 }
 
-func (invoker *invoker) executeCall(ctx context.Context, method *method, request, reply proto.Message) *Error {
-	call, err := newCall(ctx, method, request.ProtoReflect(), invoker.config.Timeout)
+func (invoker *invoker) executeCall(ctx context.Context, method *method, request, reply proto.Message, defaultTimeout time.Duration) *Error {
+	call, err := newCall(ctx, method, request.ProtoReflect(), defaultTimeout)
 	if err != nil {
 		return err
 	}
@@ -101,20 +102,25 @@ func (invoker *invoker) acquirePermit(ctx context.Context, call *call) *Error {
 
 // repeatAttempts returns the error of the last attempt.
 func (invoker *invoker) repeatAttempts(ctx context.Context, call *call, reply proto.Message) *Error {
+	attemptTimeout := invoker.config.AttemptTimeout
 	for backoff := firstBackoff; ; backoff = getMinimum(2*backoff, maxBackoff) {
-		timeout := getMinimum(time.Until(call.deadline), maxAttemptTimeout)
+		startedAt := time.Now()
+		timeout := getMinimum(call.deadline.Sub(startedAt), maxAttemptTimeout)
 		// A write that cannot be repeated gets the whole timeout, once it is connected.
-		attemptTimeout := getMinimum(timeout, invoker.config.AttemptTimeout+call.wait)
 		if call.method.isRepeatable {
-			timeout = attemptTimeout
+			timeout = getMinimum(timeout, attemptTimeout+call.wait)
 		}
-		response, err := invoker.endpoints.sendAttempt(ctx, call, attemptTimeout, timeout)
+		response, err := invoker.endpoints.sendAttempt(ctx, call, timeout)
 		if err == nil {
 			decodeErr := proto.Unmarshal(response, reply)
 			if decodeErr == nil {
 				return nil
 			}
 			err = newError(codeOutcomeUnknown, "cannot decode the response: %v", decodeErr)
+		}
+		// Unlike a write, a read that has timed out starts from the beginning.
+		if !call.method.isWrite && call.method.streamField == 0 && time.Since(startedAt) >= timeout/2 {
+			attemptTimeout = getMinimum(2*attemptTimeout, maxAttemptTimeout)
 		}
 		call.isAmbiguous = call.isAmbiguous || err.Code == codeOutcomeUnknown
 		if !err.isTransient() || (call.isAmbiguous && !call.method.isRepeatable) || !call.sleepBeforeRetry(ctx, backoff, err) {
@@ -129,7 +135,10 @@ func (call *call) sleepBeforeRetry(ctx context.Context, backoff time.Duration, e
 		backoff = err.retryAfter
 	}
 	delay := backoff + time.Duration(rand.Int63n(int64(backoff)))
-	if delay >= time.Until(call.deadline) {
+	// A long backoff would end the call well before its timeout.
+	if remaining := time.Until(call.deadline); remaining/2 >= minShortenedBackoff && remaining/2 >= err.retryAfter {
+		delay = getMinimum(delay, remaining/2)
+	} else if delay >= remaining {
 		return false
 	}
 	timer := time.NewTimer(delay)
@@ -163,7 +172,7 @@ func getDuration(request protoreflect.Message, field protoreflect.FieldDescripto
 	return time.Duration(getMinimum(request.Get(field).Uint(), 1<<32)) * time.Millisecond
 }
 
-func getMinimum[T ~int64 | ~uint64](first, second T) T {
+func getMinimum[T ~int | ~int64 | ~uint64](first, second T) T {
 	if first < second {
 		return first
 	}

@@ -52,7 +52,7 @@ func NewClient(config Config) (*Client, error) {
 
 // Close closes all connections. Calls in progress make no further attempt.
 func (client *Client) Close() error {
-	client.invoker.endpoints.closeConnections()
+	client.invoker.endpoints.cancel()
 	return nil
 }
 
@@ -75,8 +75,8 @@ func (config *Config) validateFields() error {
 	return err
 }
 
-func setDefault[T ~int | ~int64](field *T, value T) {
-	if *field == 0 {
+func setDefault[T comparable](field *T, value T) {
+	if *field == *new(T) {
 		*field = value
 	}
 }
@@ -97,7 +97,7 @@ func (invoker *invoker) Invoke(ctx context.Context, path string, request, reply 
 	if method.itemMethod != nil {
 		execute = invoker.executeBatch
 	}
-	if err := execute(ctx, method, request.(proto.Message), reply.(proto.Message)); err != nil {
+	if err := execute(ctx, method, request.(proto.Message), reply.(proto.Message), invoker.config.Timeout); err != nil {
 		return err
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sort"
 	"strconv"
 	"strings"
 	"sync"
@@ -31,8 +30,7 @@ func getVariable(t testing.TB, name string) []string {
 func connectInOrder(t *testing.T, variable string) *Client {
 	config := Config{Endpoints: getVariable(t, variable), Credentials: getVariable(t, "CREDENTIALS")[0], AttemptTimeout: time.Second}
 	client := createClient(t, config)
-	endpoints := client.invoker.endpoints.endpoints
-	sort.Slice(endpoints, func(first, second int) bool { return endpoints[first].address < endpoints[second].address })
+	sortEndpoints(client)
 	return client
 }
 

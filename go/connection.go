@@ -10,9 +10,14 @@ import (
 )
 
 type attempt struct {
-	method  *method
-	message []byte
-	timer   *time.Timer
+	call      *call
+	callID    uint64
+	startedAt time.Time
+	// The server must answer this long after startedAt.
+	timeout time.Duration
+	// Whether timeout exceeds AttemptTimeout. Only a health check then tells a failed endpoint from one that waits.
+	isLong bool
+	timer  *time.Timer
 	// Is closed once result or err is set.
 	done   chan struct{}
 	result []byte
@@ -21,37 +26,48 @@ type attempt struct {
 	isSent, isAbandoned bool
 }
 
-// connection carries the attempts for one endpoint. After its first failure, it sends no further one.
+// connection carries the attempts for one endpoint, and reports their results to the pool. After its first failure, it
+// sends no further one.
 type connection struct {
-	endpoint  string
-	config    *Config
+	pool      *endpointPool
+	endpoint  *endpoint
+	name      string
 	createdAt time.Time
 	// Ends at the first failure.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// Is closed once the server has accepted the stream.
-	opened    chan struct{}
-	unsentIDs chan uint64
+	// Is closed once the server has accepted the stream, and channel is set.
+	opened  chan struct{}
+	channel *channel
+	// Wakes the sender.
+	hasUnsentIDs chan struct{}
 
 	mutex         sync.Mutex
 	failureReason string
 	nextCallID    uint64
-	// An abandoned attempt stays until its response or its timer, so that it can reveal a silent endpoint.
+	unsentIDs     []uint64
+	// An abandoned attempt stays until its response or its timer, so that it can reveal a failed endpoint.
 	attempts map[uint64]*attempt
-	// Since when an attempt has waited without any response arriving.
+	// The number of attempts that are not long.
+	shortAttemptCount int
+	// Since when one of those has waited without any response arriving.
 	silentSince time.Time
+	// Whether the host no longer has the address.
+	isRetired bool
 }
 
-func startConnection(endpoint string, config *Config) *connection {
+// startConnection requires the pool's mutex.
+func startConnection(pool *endpointPool, endpoint *endpoint) *connection {
 	connection := &connection{
-		endpoint:  endpoint,
-		config:    config,
-		createdAt: time.Now(),
-		opened:    make(chan struct{}),
-		unsentIDs: make(chan uint64, config.MaxCallCount),
-		attempts:  map[uint64]*attempt{},
+		pool:         pool,
+		endpoint:     endpoint,
+		name:         endpoint.describeAddress(),
+		createdAt:    time.Now(),
+		opened:       make(chan struct{}),
+		hasUnsentIDs: make(chan struct{}, 1),
+		attempts:     map[uint64]*attempt{},
 	}
-	connection.ctx, connection.cancel = context.WithCancel(context.Background())
+	connection.ctx, connection.cancel = context.WithCancel(pool.ctx)
 	go func() { connection.abortAttempts(connection.runChannel().Error()) }()
 	return connection
 }
@@ -60,99 +76,112 @@ func (connection *connection) hasFailed() bool {
 	return connection.ctx.Err() != nil
 }
 
-// waitUntilOpen also returns nil after a failure, which sendAttempt then reports.
-func (connection *connection) waitUntilOpen(ctx context.Context, timeout time.Duration) *Error {
-	select {
-	case <-connection.opened:
-		return nil
-	default:
-	}
-	waitContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	select {
-	case <-connection.opened:
-	case <-connection.ctx.Done():
-	case <-waitContext.Done():
-		return connection.buildError(false, "it has not accepted StreamCalls: "+waitContext.Err().Error())
-	}
-	return nil
-}
-
-// sendAttempt returns within timeout and the call's response margin.
-func (connection *connection) sendAttempt(ctx context.Context, call *call, timeout time.Duration) ([]byte, *Error) {
-	attempt := connection.startAttempt(call, timeout)
-	select {
-	case <-attempt.done:
-	case <-ctx.Done():
-		connection.mutex.Lock()
-		defer connection.mutex.Unlock()
-		attempt.isAbandoned = true
-		select {
-		case <-attempt.done:
-		default:
-			return nil, connection.buildError(attempt.isSent, ctx.Err().Error())
-		}
-	}
-	return attempt.result, attempt.err
-}
-
+// startAttempt returns an attempt that finishes within timeout and the call's response margin.
 func (connection *connection) startAttempt(call *call, timeout time.Duration) *attempt {
-	attempt := &attempt{method: call.method, done: make(chan struct{})}
+	attempt := &attempt{call: call, startedAt: time.Now(), timeout: timeout, done: make(chan struct{})}
+	attempt.isLong = timeout > connection.pool.config.AttemptTimeout
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	callID := connection.nextCallID
 	connection.nextCallID++
-	if len(connection.attempts) == 0 {
-		connection.silentSince = time.Now()
+	if !attempt.isLong {
+		if connection.shortAttemptCount++; connection.shortAttemptCount == 1 {
+			connection.silentSince = attempt.startedAt
+		}
 	}
-	connection.attempts[callID] = attempt
-	attempt.message = encodeRequest(call, callID, timeout)
+	attempt.callID, connection.attempts[callID] = callID, attempt
 	attempt.timer = time.AfterFunc(timeout+call.responseMargin, func() { connection.expireAttempt(callID) })
 	if connection.failureReason != "" {
 		connection.failAttempt(callID, connection.failureReason)
 		return attempt
 	}
+	connection.unsentIDs = append(connection.unsentIDs, callID)
 	select {
-	case connection.unsentIDs <- callID:
+	case connection.hasUnsentIDs <- struct{}{}:
 	default:
-		connection.failAttempt(callID, "the send queue is full")
 	}
 	return attempt
+}
+
+// abandonAttempt returns the result for a caller that stops waiting.
+func (connection *connection) abandonAttempt(attempt *attempt, reason string) ([]byte, *Error) {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	if isClosed(attempt.done) {
+		return attempt.result, attempt.err
+	}
+	attempt.isAbandoned = true
+	// A read of a change feed would hold resources of the server for up to a minute.
+	if attempt.isLong && attempt.isSent && !attempt.call.method.isWrite {
+		connection.removeAttempt(attempt)
+	}
+	return nil, connection.buildError(attempt.isSent, reason)
 }
 
 // buildError returns the error of an attempt without a response.
 func (connection *connection) buildError(isSent bool, reason string) *Error {
 	if isSent {
-		return newError(codeOutcomeUnknown, "no valid response from %s: %s", connection.endpoint, reason)
+		return newError(codeOutcomeUnknown, "no valid response from %s: %s", connection.name, reason)
 	}
-	return newError(codeRetryLater, "cannot send to %s: %s", connection.endpoint, reason)
+	return newError(codeRetryLater, "cannot send to %s: %s", connection.name, reason)
+}
+
+// removeAttempt requires the mutex.
+func (connection *connection) removeAttempt(attempt *attempt) {
+	delete(connection.attempts, attempt.callID)
+	if !attempt.isLong {
+		connection.shortAttemptCount--
+	}
+	attempt.timer.Stop()
+	close(attempt.done)
+	if connection.isRetired && len(connection.attempts) == 0 {
+		connection.cancel()
+	}
 }
 
 // finishAttempt requires the mutex, and has no effect if the attempt is finished.
-func (connection *connection) finishAttempt(callID uint64, result []byte, err *Error) {
+func (connection *connection) finishAttempt(callID uint64, result []byte, err *Error, hasResponse bool) {
 	if attempt := connection.attempts[callID]; attempt != nil {
-		delete(connection.attempts, callID)
-		attempt.timer.Stop()
 		attempt.result, attempt.err = result, err
-		close(attempt.done)
+		connection.pool.recordAttempt(connection.endpoint, attempt, hasResponse)
+		connection.removeAttempt(attempt)
 	}
 }
 
 // failAttempt requires the mutex, and has no effect if the attempt is finished.
 func (connection *connection) failAttempt(callID uint64, reason string) {
 	if attempt := connection.attempts[callID]; attempt != nil {
-		connection.finishAttempt(callID, nil, connection.buildError(attempt.isSent, reason))
+		connection.finishAttempt(callID, nil, connection.buildError(attempt.isSent, reason), false)
 	}
 }
 
 func (connection *connection) expireAttempt(callID uint64) {
 	connection.mutex.Lock()
-	isSilent := connection.attempts[callID] != nil && time.Since(connection.silentSince) >= connection.config.AttemptTimeout/2
+	attempt := connection.attempts[callID]
+	isSilent := attempt != nil && time.Since(connection.silentSince) >= connection.pool.config.AttemptTimeout/2
 	connection.failAttempt(callID, "timed out")
 	connection.mutex.Unlock()
-	// The other attempts then fail over at once, and the next connection can use another address of the name.
-	if isSilent {
+	// The other attempts then fail over at once.
+	if isSilent && isClosed(connection.opened) {
 		connection.abortAttempts("timed out")
+	}
+}
+
+func (connection *connection) failRepeatableAttempts(reason string) {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	for callID, attempt := range connection.attempts {
+		if attempt.call.method.isRepeatable {
+			connection.failAttempt(callID, reason)
+		}
+	}
+}
+
+func (connection *connection) closeWhenIdle() {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	if connection.isRetired = true; len(connection.attempts) == 0 {
+		connection.cancel()
 	}
 }
 
@@ -163,6 +192,12 @@ func (connection *connection) abortAttempts(reason string) {
 		connection.failureReason = reason
 	}
 	connection.cancel()
+	// The first failure decides whether the pool checks other endpoints, which it does only after a long wait.
+	oldestID := connection.nextCallID
+	for callID := range connection.attempts {
+		oldestID = getMinimum(oldestID, callID)
+	}
+	connection.failAttempt(oldestID, connection.failureReason)
 	for callID := range connection.attempts {
 		connection.failAttempt(callID, connection.failureReason)
 	}
@@ -170,11 +205,12 @@ func (connection *connection) abortAttempts(reason string) {
 
 // runChannel returns the error that has ended the stream.
 func (connection *connection) runChannel() error {
-	channel, err := dialEndpoint(connection.ctx, connection.endpoint, connection.config)
+	channel, err := connection.pool.dialEndpoint(connection.ctx, connection.endpoint)
 	if err != nil {
 		return err
 	}
 	defer channel.Close()
+	connection.channel = channel
 	close(connection.opened)
 	go connection.sendRequests(channel)
 	for {
@@ -189,8 +225,8 @@ func (connection *connection) runChannel() error {
 		connection.mutex.Lock()
 		connection.silentSince = time.Now()
 		if attempt := connection.attempts[response.callID]; attempt != nil {
-			result, err := response.getResult(attempt.method)
-			connection.finishAttempt(response.callID, result, err)
+			result, err := response.getResult(attempt.call.method)
+			connection.finishAttempt(response.callID, result, err, true)
 		}
 		connection.mutex.Unlock()
 	}
@@ -201,12 +237,17 @@ func (connection *connection) sendRequests(channel *channel) {
 		select {
 		case <-connection.ctx.Done():
 			return
-		case callID := <-connection.unsentIDs:
-			if attempt := connection.markAsSent(callID); attempt == nil {
+		case <-connection.hasUnsentIDs:
+		}
+		for _, callID := range connection.takeUnsentIDs() {
+			attempt := connection.markAsSent(callID)
+			if attempt == nil {
 				continue
-			} else if attempt.method.streamField == 0 {
-				go connection.invokeUnary(channel, callID, attempt)
-			} else if channel.stream.SendMsg(attempt.message) != nil {
+			}
+			message := encodeRequest(attempt.call, callID, attempt.timeout-time.Since(attempt.startedAt))
+			if attempt.call.method.streamField == 0 {
+				go connection.invokeUnary(channel, attempt, message)
+			} else if channel.stream.SendMsg(message) != nil {
 				// The receiver gets the stream's status, after the responses that precede it.
 				return
 			}
@@ -214,20 +255,29 @@ func (connection *connection) sendRequests(channel *channel) {
 	}
 }
 
+func (connection *connection) takeUnsentIDs() (callIDs []uint64) {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	callIDs, connection.unsentIDs = connection.unsentIDs, nil
+	return callIDs
+}
+
 // markAsSent returns nil if the attempt must not be sent any more.
 func (connection *connection) markAsSent(callID uint64) *attempt {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	attempt := connection.attempts[callID]
-	if attempt == nil || attempt.isAbandoned {
-		connection.failAttempt(callID, "abandoned")
+	if attempt == nil {
+		return nil
+	} else if attempt.isAbandoned {
+		connection.removeAttempt(attempt)
 		return nil
 	}
 	attempt.isSent = true
 	return attempt
 }
 
-func (connection *connection) invokeUnary(channel *channel, callID uint64, attempt *attempt) {
+func (connection *connection) invokeUnary(channel *channel, attempt *attempt, message []byte) {
 	ctx, cancel := context.WithCancel(connection.ctx)
 	go func() {
 		<-attempt.done
@@ -235,16 +285,16 @@ func (connection *connection) invokeUnary(channel *channel, callID uint64, attem
 	}()
 	var result []byte
 	var trailer metadata.MD
-	err := channel.Invoke(ctx, attempt.method.path, attempt.message, &result, grpc.Trailer(&trailer))
+	err := channel.Invoke(ctx, attempt.call.method.path, message, &result, grpc.Trailer(&trailer))
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	var answer *Error
 	if err != nil {
 		if answer = convertStatus(err, trailer); answer == nil {
-			connection.failAttempt(callID, err.Error())
+			connection.failAttempt(attempt.callID, err.Error())
 			return
 		}
 	}
 	connection.silentSince = time.Now()
-	connection.finishAttempt(callID, result, answer)
+	connection.finishAttempt(attempt.callID, result, answer, true)
 }

@@ -4,14 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net"
 	"time"
 
 	"google.golang.org/grpc"
 )
-
-// Outlasts a call, so that a slow name server does not fail every dial.
-const resolveTimeout = 20 * time.Second
 
 // channel is a gRPC connection whose server has accepted its StreamCalls stream.
 type channel struct {
@@ -19,26 +15,20 @@ type channel struct {
 	stream grpc.ClientStream
 }
 
-// dialEndpoint tries the addresses of endpoint in a random order. The stream ends with ctx.
-func dialEndpoint(ctx context.Context, endpoint string, config *Config) (*channel, error) {
-	host, port, err := net.SplitHostPort(endpoint)
+// dialEndpoint returns within AttemptTimeout. The stream ends with ctx.
+func (pool *endpointPool) dialEndpoint(ctx context.Context, target *endpoint) (*channel, error) {
+	deadline := time.Now().Add(pool.config.AttemptTimeout)
+	security, err := loadCredentials(pool.config.Credentials, target.resolver.host)
 	if err != nil {
 		return nil, err
 	}
-	security, err := loadCredentials(config.Credentials, host)
-	if err != nil {
-		return nil, err
-	}
-	resolveContext, cancel := context.WithTimeout(ctx, resolveTimeout)
+	resolveContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	addresses, err := net.DefaultResolver.LookupHost(resolveContext, host)
-	for _, address := range shuffleStrings(addresses) {
-		var opened *channel
-		if opened, err = dialAddress(ctx, net.JoinHostPort(address, port), security, config.AttemptTimeout); err == nil {
-			return opened, nil
-		}
+	address, err := pool.resolveAddress(resolveContext, target)
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	return dialAddress(ctx, address, security, time.Until(deadline))
 }
 
 func dialAddress(ctx context.Context, address string, security grpc.DialOption, timeout time.Duration) (*channel, error) {
@@ -57,7 +47,7 @@ func dialAddress(ctx context.Context, address string, security grpc.DialOption, 
 		}
 	}
 	if !timer.Stop() {
-		err = fmt.Errorf("%s has accepted no stream within %v", address, timeout)
+		err = fmt.Errorf("%s has accepted no stream within %v", address, timeout.Round(time.Millisecond))
 	}
 	if err != nil {
 		connection.Close()

@@ -5,6 +5,8 @@ import (
 	cryptorand "crypto/rand"
 	"encoding/binary"
 	"math/rand"
+	"net"
+	"sort"
 	"sync"
 	"time"
 )
@@ -16,118 +18,191 @@ const (
 	minDialInterval = 100 * time.Millisecond
 )
 
+// endpoint is one IP address. The pool's mutex guards it.
 type endpoint struct {
+	resolver *resolver
+	// IP:PORT, which is empty until the first lookup succeeds.
 	address    string
+	isRemoved  bool
 	connection *connection
 	servedAt   time.Time
 	// Zero if it has served a call since it was last unresponsive.
 	unresponsiveAt time.Time
+	// Whether its latest check by startHealthChecks has failed or is unanswered.
+	isSuspect, isBeingChecked bool
+	// The state of monitorConnection.
+	isMonitored bool
+	monitoredAt time.Time
+}
+
+func (endpoint *endpoint) describeAddress() string {
+	name := net.JoinHostPort(endpoint.resolver.host, endpoint.resolver.port)
+	if endpoint.address == "" || endpoint.resolver.isNumeric {
+		return name
+	}
+	return name + " at " + endpoint.address
 }
 
 // endpointPool keeps to one endpoint until an attempt on it fails. A rejection ends an attempt at once, but an endpoint in
 // a lost zone holds every call for a whole attempt. A plain rotation would spend an overload almost entirely there.
+//
+// A goroutine may lock the pool's mutex while it holds that of a connection, but not the reverse.
 type endpointPool struct {
-	config       Config
-	mutex        sync.Mutex
-	endpoints    []endpoint
-	currentIndex int
-	isClosed     bool
+	config     Config
+	lookUpHost func(ctx context.Context, host string) ([]string, error)
+	// Ends at the close, and with it all connections, lookups and health checks.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	mutex     sync.Mutex
+	resolvers []*resolver
+	// Nil until the first attempt.
+	current *endpoint
+	// Whether no check or attempt has succeeded since the latest checks began.
+	areChecksFailing bool
+	scannedAt        time.Time
 }
 
 func newEndpointPool(config Config) *endpointPool {
-	pool := &endpointPool{config: config}
-	for _, address := range shuffleStrings(config.Endpoints) {
-		pool.endpoints = append(pool.endpoints, endpoint{address: address})
+	pool := &endpointPool{config: config, lookUpHost: net.DefaultResolver.LookupHost}
+	pool.ctx, pool.cancel = context.WithCancel(context.Background())
+	for _, address := range shuffleValues(config.Endpoints) {
+		pool.resolvers = append(pool.resolvers, newResolver(address))
 	}
 	return pool
 }
 
-// shuffleStrings returns a copy in a random order. Before Go 1.20, the global generator has one seed in all processes.
-func shuffleStrings(values []string) []string {
+// shuffleValues returns a copy in a random order. Before Go 1.20, the global generator has one seed in all processes.
+func shuffleValues[T any](values []T) []T {
 	var seed int64
 	if err := binary.Read(cryptorand.Reader, binary.LittleEndian, &seed); err != nil {
 		panic(err)
 	}
-	shuffled := make([]string, len(values))
+	shuffled := make([]T, len(values))
 	for index, sourceIndex := range rand.New(rand.NewSource(seed)).Perm(len(values)) {
 		shuffled[index] = values[sourceIndex]
 	}
 	return shuffled
 }
 
-// sendAttempt returns the encoded result. It waits up to connectTimeout for a connection, and up to timeout in all.
-func (pool *endpointPool) sendAttempt(ctx context.Context, call *call, connectTimeout, timeout time.Duration) ([]byte, *Error) {
-	sentAt := time.Now()
-	index, connection := pool.getConnection(sentAt)
+// sendAttempt returns the encoded result, within timeout and the call's response margin.
+func (pool *endpointPool) sendAttempt(ctx context.Context, call *call, timeout time.Duration) ([]byte, *Error) {
+	target, connection := pool.getConnection()
 	if connection == nil {
 		return nil, newError(codeInvalidArgument, "the client is closed")
 	}
-	var response []byte
-	err := connection.waitUntilOpen(ctx, connectTimeout)
-	if err == nil {
-		response, err = connection.sendAttempt(ctx, call, timeout-time.Since(sentAt))
+	attempt := connection.startAttempt(call, timeout)
+	var monitorTimes <-chan time.Time
+	if attempt.isLong {
+		ticker := time.NewTicker(pool.getMonitorInterval())
+		defer ticker.Stop()
+		monitorTimes = ticker.C
 	}
+	for {
+		select {
+		case <-attempt.done:
+			return attempt.result, attempt.err
+		case <-monitorTimes:
+			pool.monitorConnection(target, connection)
+		case <-ctx.Done():
+			if attempt.isLong {
+				pool.monitorConnection(target, connection)
+			}
+			return connection.abandonAttempt(attempt, ctx.Err().Error())
+		}
+	}
+}
+
+// recordAttempt learns from the end of an attempt on target, whether or not its caller still waits.
+func (pool *endpointPool) recordAttempt(target *endpoint, attempt *attempt, hasResponse bool) {
 	now := time.Now()
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	endpoint := &pool.endpoints[index]
-	if err == nil || !err.isTransient() {
-		endpoint.servedAt, endpoint.unresponsiveAt = now, time.Time{}
-		return response, err
+	if attempt.err == nil || !attempt.err.isTransient() {
+		target.servedAt, target.unresponsiveAt, target.isSuspect = now, time.Time{}, false
+		pool.areChecksFailing = false
+		return
 	}
 	// A node that is cut off answers only near the end of the timeout.
-	isUnresponsive := connection.hasFailed() || now.Sub(sentAt) >= connectTimeout/2
-	if isUnresponsive && !endpoint.servedAt.After(sentAt) {
-		endpoint.unresponsiveAt = now
+	isSlow := now.Sub(attempt.startedAt) >= getMinimum(attempt.timeout, pool.config.AttemptTimeout)/2
+	isUnresponsive := (isSlow || !hasResponse) && !target.servedAt.After(attempt.startedAt)
+	if isUnresponsive {
+		target.unresponsiveAt = now
 	}
-	// An early cancellation says nothing about the endpoint.
-	if index == pool.currentIndex && (isUnresponsive || ctx.Err() == nil) {
-		pool.currentIndex = pool.findNextIndex(now)
+	if target == pool.current && pool.ctx.Err() == nil {
+		pool.refreshAddresses(target.resolver, maxFailureLookupAge)
+		if pool.current = pool.findNextEndpoint(now); isUnresponsive && isSlow {
+			pool.startHealthChecks(now)
+		}
 	}
-	return nil, err
 }
 
 // getConnection returns nil once the pool is closed.
-func (pool *endpointPool) getConnection(now time.Time) (int, *connection) {
+func (pool *endpointPool) getConnection() (*endpoint, *connection) {
+	now := time.Now()
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	if pool.isClosed {
-		return 0, nil
+	if pool.ctx.Err() != nil {
+		return nil, nil
 	}
-	endpoint := &pool.endpoints[pool.currentIndex]
-	if old := endpoint.connection; old == nil || (old.hasFailed() && now.Sub(old.createdAt) >= minDialInterval) {
-		endpoint.connection = startConnection(endpoint.address, &pool.config)
+	if pool.current == nil {
+		pool.current = pool.resolvers[0].endpoints[0]
+		// Lets a failover do without name servers.
+		for _, resolver := range pool.resolvers {
+			pool.refreshAddresses(resolver, maxLookupAge)
+		}
+	} else if pool.current.isRemoved {
+		pool.current = pool.findNextEndpoint(now)
 	}
-	return pool.currentIndex, endpoint.connection
+	target := pool.current
+	pool.refreshAddresses(target.resolver, maxLookupAge)
+	if old := target.connection; old == nil || (old.hasFailed() && now.Sub(old.createdAt) >= minDialInterval) {
+		target.connection = startConnection(pool, target)
+	}
+	return target, target.connection
 }
 
-func (pool *endpointPool) findNextIndex(now time.Time) int {
-	responsiveIndex, oldestIndex, latestFailure := -1, -1, time.Time{}
-	for offset := len(pool.endpoints); offset > 0; offset-- {
-		index := (pool.currentIndex + offset) % len(pool.endpoints)
-		failedAt := pool.endpoints[index].unresponsiveAt
-		if failedAt.IsZero() {
-			responsiveIndex = index
-		} else if oldestIndex < 0 || failedAt.Before(pool.endpoints[oldestIndex].unresponsiveAt) {
-			oldestIndex = index
+// listOtherEndpoints starts after previous. If that is removed, the other endpoints of its host come first.
+func (pool *endpointPool) listOtherEndpoints(previous *endpoint) []*endpoint {
+	var all []*endpoint
+	start := 0
+	for _, resolver := range pool.resolvers {
+		if resolver == previous.resolver {
+			start = len(all)
 		}
-		if failedAt.After(latestFailure) {
-			latestFailure = failedAt
+		for _, other := range resolver.endpoints {
+			if other == previous {
+				start = len(all)
+			} else {
+				all = append(all, other)
+			}
 		}
 	}
-	if responsiveIndex < 0 || (oldestIndex >= 0 && now.Sub(latestFailure) >= probeInterval) {
-		return oldestIndex
-	}
-	return responsiveIndex
+	return append(all[start:len(all):len(all)], all[:start]...)
 }
 
-func (pool *endpointPool) closeConnections() {
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	pool.isClosed = true
-	for _, endpoint := range pool.endpoints {
-		if endpoint.connection != nil {
-			endpoint.connection.abortAttempts("the client is closed")
+func (pool *endpointPool) findNextEndpoint(now time.Time) *endpoint {
+	rotation := pool.listOtherEndpoints(pool.current)
+	if !pool.current.isRemoved {
+		rotation = append(rotation, pool.current)
+	}
+	// A node that is not ready may still serve, so a failed check matters only after an unresponsive endpoint.
+	if !pool.current.unresponsiveAt.IsZero() {
+		sort.SliceStable(rotation, func(first, second int) bool { return !rotation[first].isSuspect && rotation[second].isSuspect })
+	}
+	var responsive, oldest *endpoint
+	var latestFailure time.Time
+	for _, other := range rotation {
+		if other.unresponsiveAt.IsZero() {
+			setDefault(&responsive, other)
+		} else if oldest == nil || other.unresponsiveAt.Before(oldest.unresponsiveAt) {
+			oldest = other
+		}
+		if other.unresponsiveAt.After(latestFailure) {
+			latestFailure = other.unresponsiveAt
 		}
 	}
+	if responsive == nil || (oldest != nil && now.Sub(latestFailure) >= probeInterval) {
+		return oldest
+	}
+	return responsive
 }

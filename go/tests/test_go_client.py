@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import signal
 import subprocess
 from pathlib import Path
@@ -42,7 +41,7 @@ def test_pass_the_go_tests(tls_cluster: TlsCluster) -> None:
     command = [ROOT_DIRECTORY / "target/go/test", "-test.v", f"-test.timeout={2 * TIMEOUT_S}s"]
     result = subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True, check=False)
     print(result.stdout)
-    assert result.returncode == 0 and not re.search("SKIP: (?!TestKnownIssue)", result.stdout)
+    assert result.returncode == 0 and "SKIP: " not in result.stdout
 
 
 def test_upload_without_failure_while_zone_hangs(tls_cluster: TlsCluster, tmp_path: Path) -> None:
