@@ -16,4 +16,4 @@ The first fix needs the second, because it makes more results old.
 
 ## What remains
 
-An idle client still dials an old address if the refresh takes over 50 ms. A process that starts while lookups are slow has [its own fix](start-with-silent-name-server.md).
+An idle client still dials an old address if the refresh takes over 50 ms, and [ends that dial](dial-of-former-address.md) when the refresh does. A process that starts while lookups are slow has [its own fix](start-with-silent-name-server.md).

@@ -15,7 +15,7 @@ use zonemeta_protocol::{
 };
 use zonemeta_transport::{
     DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, dial_frame_socket, encode_frame,
-    resolve_address,
+    find_cached_addresses, resolve_address,
 };
 
 use crate::effects::Disconnect;
@@ -29,6 +29,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Limits a connection to a node other than the expected one. Its dial may have used a stale result of the resolver, and
 /// nothing else would end it: that node answers, and the map stays the same.
 const MAX_MISMATCH_TIME: Duration = Duration::from_secs(2);
+const ADDRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A larger buffer is freed after its write.
 const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
@@ -271,7 +272,12 @@ async fn dial_node(settings: ConnectionSettings) -> Result<FrameSocket, Disconne
         Some(_) => {}
     }
     let hello = Hello::new(settings.cluster_id.get().copied(), None);
-    let result = dial_frame_socket(&address, &hello, &options).await.and_then(|socket| {
+    let result = tokio::select! {
+        biased;
+        disconnect = wait_for_address_change(&endpoint, &address) => return Err(disconnect),
+        result = dial_frame_socket(&address, &hello, &options) => result,
+    };
+    let result = result.and_then(|socket| {
         // A joining node has no cluster, and rejects every request on this connection.
         let Some(remote) = socket.remote_hello.cluster_id else { return Ok(socket) };
         // A concurrent handshake may have set the ID since `hello` was built.
@@ -281,6 +287,20 @@ async fn dial_node(settings: ConnectionSettings) -> Result<FrameSocket, Disconne
         }
     });
     result.map_err(|error| classify_dial_error(&endpoint, &error))
+}
+
+/// Returns once `endpoint` resolves to none of the addresses that a dial of `address` has begun with. The resolver's cache
+/// can be stale, and the core replaces a silent dial only after up to 15 s.
+async fn wait_for_address_change(endpoint: &str, address: &str) -> Disconnect {
+    let mut dialed_addresses = find_cached_addresses(address).ok();
+    loop {
+        tokio::time::sleep(ADDRESS_POLL_INTERVAL).await;
+        let Ok(addresses) = find_cached_addresses(endpoint) else { continue };
+        let dialed_addresses = dialed_addresses.get_or_insert_with(|| addresses.clone());
+        if !dialed_addresses.iter().any(|dialed| addresses.contains(dialed)) {
+            return Disconnect::NeverConnected(format!("the name now resolves to {addresses:?}"));
+        }
+    }
 }
 
 /// Returns `address` if `endpoint` still resolves to it, because another cluster may have taken over a former address.

@@ -227,6 +227,9 @@ impl Router {
     }
 
     fn select_peer(&mut self, key: CallKey) -> Option<PeerIndex> {
+        if self.calls[key].route_key == RouteKey::AnyNode {
+            self.replace_suspect_node();
+        }
         let call = &mut self.calls[key];
         if let Some(peer) = call.next_peer.filter(|&peer| !self.peers.is_suspect(peer)) {
             return Some(peer);

@@ -2,6 +2,7 @@
 //!
 //! No redirect names a better member of this route, so the client pings suspect members whenever it needs another.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -20,6 +21,22 @@ const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 impl Router {
     fn list_endpoints(&self) -> Vec<PeerIndex> {
         self.routes.find_effective_route(RouteKey::AnyNode).map_or(Vec::new(), |route| route.members.clone())
+    }
+
+    /// Replaces a suspect choice of any node by one in the zone with the latest answer. A client that reaches one zone
+    /// would otherwise wait for silent nodes in a random order.
+    pub(super) fn replace_suspect_node(&mut self) {
+        if self.get_map().is_none() || self.is_proxied() {
+            return;
+        }
+        let peers = &self.peers;
+        if let Some(route) = self.routes.find_route(RouteKey::AnyNode)
+            && peers.is_suspect(route.leader)
+        {
+            let members = route.members.iter().copied().filter(|&peer| !peers.is_suspect(peer));
+            route.leader =
+                members.min_by_key(|&peer| Reverse(peers.get_zone_answer_time(peer))).unwrap_or(route.leader);
+        }
     }
 
     /// Returns whether the call must wait, instead of sending its request to `peer`, which is suspect or not connected.

@@ -125,6 +125,17 @@ impl Peers {
         index
     }
 
+    /// Passes what the dial of `seed` has shown to the peer of the node with that address.
+    pub fn inherit_seed_state(&mut self, now: MonotonicTime, index: PeerIndex, seed: PeerIndex) {
+        let answered_at = self.get_zone_answer_time(seed).max(self.get_zone_answer_time(index));
+        self.get_zone(index).answered_at = answered_at;
+        if self[seed].suspect_since.is_some()
+            && self[seed].silent_since.is_some_and(|since| now - since >= self.suspect_after)
+        {
+            self.suspect_peer(now, index);
+        }
+    }
+
     /// See [`HostName::request_resolution`]. Does nothing for a node or a listed IP address.
     pub fn refresh_host_name(
         &mut self,

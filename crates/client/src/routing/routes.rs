@@ -143,7 +143,9 @@ impl Routes {
     ) -> Vec<PeerIndex> {
         let Some(map) = &self.map else {
             self.map = Some(Arc::new(page));
-            return self.rebuild_routes(core_context, peers);
+            let unused_peers = self.rebuild_routes(core_context, peers);
+            self.match_seeds_to_nodes(core_context.now.monotonic, peers);
+            return unused_peers;
         };
         let nodes = self.merge_nodes(core_context.now.monotonic, peers, map, &page);
         let has_new_nodes = nodes != map.nodes && !nodes.is_empty();
@@ -156,6 +158,23 @@ impl Routes {
         }
         self.merge_descriptors(page.shards.into_iter().chain([page.controller]).collect());
         if has_new_nodes { self.rebuild_routes(core_context, peers) } else { Vec::new() }
+    }
+
+    /// Call with the first map. A command would otherwise wait a second time for a node that was a silent seed.
+    fn match_seeds_to_nodes(&self, now: MonotonicTime, peers: &mut Peers) {
+        for &seed in &self.seeds {
+            if peers[seed].connection.is_none() {
+                continue;
+            }
+            let ip_address = peers[seed].socket_address.map(|address| address.to_string());
+            let is_seed = |node: &&NodeInfo| {
+                node.address == peers[seed].address || Some(&node.address) == ip_address.as_ref()
+            };
+            let node = self.map.iter().flat_map(|map| &map.nodes).find(is_seed);
+            if let Some(peer) = node.and_then(|node| self.find_node_peer(node.id)) {
+                peers.inherit_seed_state(now, peer, seed);
+            }
+        }
     }
 
     /// Returns the nodes of the merged registry. A node keeps its map's version when it learns of nodes from a peer, so

@@ -433,3 +433,40 @@ fn refresh_map_when_address_redirects_to_itself() {
     let is_refresh = |body: &RequestBody| matches!(body, RequestBody::GetMap { .. });
     assert!(harness.requests.iter().any(|sent| is_refresh(&sent.request.body)), "{:?}", harness.requests);
 }
+
+/// Returns a new client that has begun a get. Its seeds are nodes 1 and 2 of `map`.
+fn start_first_get(seed: u64, map: &mut ClusterMap, silent_nodes: impl IntoIterator<Item = u16>) -> Harness {
+    map.nodes.iter_mut().for_each(|node| node.address = format!("endpoint:{}", node.id.0));
+    let settings = CoreSettings::new(vec!["endpoint:1".into(), "endpoint:2".into()]);
+    let mut harness =
+        Harness { core: ClientCore::new(settings.clone(), seed), ..Harness::new_cold(settings) };
+    harness.silent_nodes.extend(silent_nodes);
+    harness.submit(build_get());
+    harness
+}
+
+#[test]
+fn look_up_bucket_in_zone_of_seed_after_first_silent_node() {
+    for seed in 0..50 {
+        let mut map = build_large_map(18);
+        let mut harness = start_first_get(seed, &mut map, (1..=18).filter(|node| node % 3 != 1));
+        harness.answer_next(1, Ok(Reply::Map(Arc::new(map))));
+        let nodes = [(); 2].map(|()| harness.wait_for_request().unwrap().node);
+        assert!(nodes.iter().any(|node| node % 3 == 1), "seed is {seed}, and the lookups went to {nodes:?}");
+    }
+}
+
+#[test]
+fn avoid_node_that_was_silent_as_seed() {
+    for seed in 0..20 {
+        let mut map = build_map();
+        let mut harness = start_first_get(seed, &mut map, [1]);
+        harness.take_request(1);
+        let sent = harness.wait_for_request().unwrap();
+        harness.answer(&sent, Ok(Reply::Map(Arc::new(map))));
+        let lookup = harness.take_any_request();
+        assert_ne!(lookup.node, 1);
+        harness.answer(&lookup, Ok(Reply::CachedBucket(Some(Box::new(build_entry(&[], Some(1)))))));
+        harness.take_request(2);
+    }
+}
