@@ -29,9 +29,10 @@ pub(crate) fn start_node_frontend(
     })?;
     frontend.threads[0].runtime.spawn(crate::monitoring::clock_error::log_clock_errors(process.clone()));
     frontend.serve_http(listener, process.clone())?;
-    process.proxy.get_or_init(|| {
+    let proxy = process.proxy.get_or_init(|| {
         Proxy::new(frontend.clone(), process.cluster_id.clone(), process.metrics.requests.clone())
     });
+    frontend.threads[0].runtime.spawn(proxy.clone().ping_while_node_is_unready(process.clone()));
     let _runtime = frontend.threads[0].runtime.enter();
     Ok(Client::new(build_client_config(&process))?)
 }

@@ -25,6 +25,7 @@ use crate::network::listener::{bind_listener, resolve_listen_address};
 use crate::system::resources::{build_proxy_pool, raise_descriptor_limit};
 
 const PING_INTERVAL: Duration = Duration::from_millis(500);
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Long enough to pass over the nodes of a hung zone, and for an election.
 const PING_OPTIONS: Options = Options::with_timeout(Duration::from_secs(2));
 /// Longer than the interval at which the gRPC health service follows readiness.
@@ -149,6 +150,26 @@ impl Proxy {
             native_requests,
             adopted_count: 0.into(),
         })
+    }
+
+    /// For the proxy of a node. It pings only while `node` is not ready, and once a caller has connected: the pings of
+    /// every node of a large cluster would be a constant load. A node that is not ready may still reach the shards.
+    pub async fn ping_while_node_is_unready(self: Arc<Self>, node: Arc<dyn Monitored>) {
+        let mut config = self.frontend.settings.client.clone();
+        config.core.has_retry_budget = false;
+        let mut ping_client = None;
+        loop {
+            tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+            if self.adopted_count.load(Ordering::Relaxed) == 0 || node.is_ready() {
+                ping_client = None;
+                self.is_cluster_reachable.store(true, Ordering::Relaxed);
+                continue;
+            }
+            ping_client = ping_client.or_else(|| Client::new(config.clone()).ok());
+            if let Some(client) = &ping_client {
+                self.ping_cluster(client).await;
+            }
+        }
     }
 
     /// Sends native callers to their next endpoint.
