@@ -27,6 +27,7 @@ mod proxy;
 mod recover;
 mod scan;
 mod session;
+mod signals;
 mod status;
 mod top;
 mod upgrade;
@@ -156,6 +157,7 @@ enum AdminCommand {
 }
 
 fn main() -> ExitCode {
+    signals::emulate_default_stop_signals();
     let arguments = match Arguments::try_parse() {
         // The message quotes arguments.
         Err(error) if error.use_stderr() => {
