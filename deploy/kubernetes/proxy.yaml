@@ -30,6 +30,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       automountServiceAccountToken: false
       enableServiceLinks: false
+      terminationGracePeriodSeconds: 45
       containers:
         - name: zonemeta
           image: ${IMAGE}
@@ -45,6 +46,10 @@ spec:
             - {name: native, containerPort: 7400}
             - {name: https, containerPort: 7401}
             - {name: health, containerPort: 7402}
+          # A deleted pod leaves the name at once, and serves until DNS caches of 30 s have expired.
+          lifecycle:
+            preStop:
+              sleep: {seconds: 35}
           # Passes while the cluster is unreachable.
           livenessProbe:
             httpGet: {path: /health/live, port: health}

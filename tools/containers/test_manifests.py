@@ -20,6 +20,8 @@ MANIFEST_DIRECTORY = Path(__file__).parents[2] / "deploy/kubernetes"
 ZONES = {1: "a", 2: "b", 3: "c"}
 HOST_NAMES = {node_id: f"node-{node_id}-0.nodes.zonemeta.svc.cluster.local" for node_id in ZONES}
 PROXY_NAME = "proxy.zonemeta.svc.cluster.local"
+DNS_CACHE_S = 30
+PROXY_STOP_S = 3.5
 
 
 def load_manifest(name: str, kind: str, node_id: int = 1) -> dict[str, Any]:
@@ -34,6 +36,12 @@ def test_publish_the_name_of_a_node_that_is_not_ready():
     assert service["spec"]["publishNotReadyAddresses"]
     assert service["spec"]["selector"].items() <= node["spec"]["template"]["metadata"]["labels"].items()
     assert service["metadata"]["name"] == node["spec"]["serviceName"]
+
+
+def test_keep_a_deleted_proxy_serving_until_dns_caches_have_expired():
+    pod = load_manifest("proxy", "Deployment")["spec"]["template"]["spec"]
+    sleep_s = pod["containers"][0]["lifecycle"]["preStop"]["sleep"]["seconds"]
+    assert DNS_CACHE_S < sleep_s < pod["terminationGracePeriodSeconds"] - PROXY_STOP_S
 
 
 @pytest.fixture
