@@ -20,8 +20,8 @@ PORT_COUNT = 16
 
 
 class Cluster:
-    def __init__(self, nodes):
-        self.nodes = nodes
+    def __init__(self, directory, nodes):
+        self.directory, self.nodes = directory, nodes
         self.addresses = [node["address"] for node in nodes]
         self.http_addresses = [node["http_address"] for node in nodes]
 
@@ -91,7 +91,7 @@ def run_cluster(directory):
             while not (directory / "cluster.json").exists():
                 assert process.poll() is None and time.monotonic() < deadline, "the cluster did not start"
                 time.sleep(0.05)
-            yield Cluster(json.loads((directory / "cluster.json").read_text())["nodes"])
+            yield Cluster(directory, json.loads((directory / "cluster.json").read_text())["nodes"])
         finally:
             process.terminate()
 

@@ -29,3 +29,19 @@ One Rust client with 32 callers put keys with `if_absent` for 40 s, on three nod
 | The nodes, 2% of all TCP packets to them | 1.2 s | 0.91 s |
 
 No other put failed, and each acknowledged one was read back with its version. The reproducing script was not found, and this one does not reproduce its 5 to 20 s with the earlier client either.
+
+## A proxy that has never reached a cluster
+
+Since 0.4.0, the reproducing script failed in its setup. Its client has neither TLS nor a cluster ID, and its second proxy has only a dead endpoint. One of two endpoints is not the
+[majority](../cluster-identity.md#clients) by which such a client chooses its cluster, so it served no call.
+
+Only ignoring the second proxy would serve that client, and no rule can do so safely. In these two executions, the client has the same configuration and receives the same bytes:
+
+| First endpoint | Second endpoint | The client must |
+|---|---|---|
+| Its own proxy | Its own proxy, which has reached no node | Use the first |
+| A proxy of another cluster | Its own proxy, restarted while its cluster is down | Not use the first |
+
+The rule therefore stays, and `use_no_other_cluster_from_client_whose_own_proxy_has_reached_no_node` has the second execution. A certificate from 0.4.0, or `--cluster-id` at the proxy or the client, tells them apart.
+With `--cluster-id` at the second proxy and no other change, the script passed: the first put after the restart succeeded, as did all 8,303 of the rolling restart.
+`test_s3_proxies.py` and `check_rolling_restart.py` in `examples/s3-gateway/tests` have its two cases.

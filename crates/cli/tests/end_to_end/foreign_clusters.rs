@@ -268,3 +268,17 @@ async fn use_no_other_cluster_from_client_whose_own_proxies_are_down() {
     let client = Client::new(ClientConfig::new(endpoints)).unwrap();
     assert!(client.get_bucket(&bucket).await.is_err(), "the client uses the other cluster");
 }
+
+/// A proxy that has reached no cluster may be the client's own, so it does not leave the choice to the other endpoints.
+#[tokio::test]
+async fn use_no_other_cluster_from_client_whose_own_proxy_has_reached_no_node() {
+    let (foreign, ports) = (get_shared_cluster(), PortRange::reserve());
+    let (bucket, foreign_proxy) = (foreign.connect_http(0).create_bucket(), Proxy::start(&foreign));
+    let mut command = build_command(PROGRAM);
+    command.args(["--endpoint", &format!("127.0.0.1:{}", ports.base_port)]);
+    let own_proxy = Proxy::spawn_process(command);
+    own_proxy.wait_for_health(503);
+    let config = ClientConfig::new(vec![foreign_proxy.address.clone(), own_proxy.address.clone()]);
+    let result = Client::new(config).unwrap().get_bucket(&bucket).await;
+    assert!(result.is_err(), "the client uses the other cluster");
+}
