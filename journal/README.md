@@ -24,6 +24,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Zone losses during churn, on real processes](churn-on-real-nodes.md)
 - [Client failover](client-failover.md)
 - [One client peer per IP address](client-peers.md)
+- [One choice of endpoint per client](one-endpoint-choice.md)
 - [Flow control in the client](client-flow-control.md)
 - [One cluster per ID: explicit bootstrap, IDs in certificates, and the inventory](cluster-identity.md)
 - [Why a failover took up to 34 s on 600 nodes](congested-nodes.md)

@@ -53,7 +53,7 @@ A large record still costs about 2 µs per location, for protobuf's Python objec
 
 ## Not built
 
-The synchronous client's health checks, which pass many hung endpoints in one call. Both pages recommend proxies instead.
+The synchronous client's health checks, which pass many hung endpoints in one call. They came later, with [one choice of endpoint](one-endpoint-choice.md).
 
 ## Testing the module without a module proxy
 

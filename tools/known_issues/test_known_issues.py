@@ -21,8 +21,6 @@ SCRIPT_NAMES = [
     "faults/staggered_zone_loss_blocks_tail",
     "faults/pending_split_blocks_tail",
     "faults/restart_discards_tail_beside_standbys",
-    "faults/tenant_stays_at_isolated_node",
-    "faults/new_client_abandons_reachable_node",
     "faults/quota_ignores_known_usage",
     "storage/bucket_settings_exceed_memory",
     "storage/deleted_buckets_keep_memory",
@@ -30,7 +28,6 @@ SCRIPT_NAMES = [
     "storage/long_keys_exceed_memory",
     "storage/empty_buckets_delay_expiry",
     "storage/written_key_never_expires",
-    "storage/proxy_rollout_outlives_dns_cache",
 ]
 TIMEOUT_S = 300
 
