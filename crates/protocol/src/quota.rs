@@ -8,6 +8,9 @@
 //! 2. The coordinator's node runs [`crate::Operation::CheckQuota`], which reads the counters of every shard.
 //! 3. It sends a [`QuotaVerdict`] to the shards that are within their shares, and then to the others. Those keep
 //!    requesting checks until then, so an interrupted check is repeated.
+//!
+//! If some shards give no usage and the others alone have reached a limit, those get a verdict without a share. They reject
+//! writes, and keep requesting checks.
 
 use serde::{Deserialize, Serialize};
 

@@ -96,6 +96,31 @@ impl CounterReads {
         }
     }
 
+    /// Returns a lower bound on the usage, from the shards that have answered so far. The counters of a divided stripe mean
+    /// nothing unless all its shards count, so it omits each run of shards that shares one with a missing shard.
+    pub fn sum_known_counters(&self) -> Option<UsageCounters> {
+        let mut shards = Vec::from_iter(self.shards.iter().filter(|shard| shard.counters.is_some()));
+        shards.sort_unstable_by(|left, right| left.range.start.cmp(&right.range.start));
+        shards.dedup_by(|left, right| left.range == right.range);
+        if shards.windows(2).any(|pair| pair[0].range.end > pair[1].range.start) {
+            return None;
+        }
+        let divides_stripe = |bound: &Position| {
+            bound.split().is_some_and(|(_, bucket_id, key)| {
+                bucket_id == self.broadcast.layout.bucket_id && !key.is_empty()
+            })
+        };
+        let runs = shards.chunk_by(|left, right| {
+            left.range.end == right.range.start
+                && divides_stripe(&left.range.end)
+                && left.count_era == right.count_era
+        });
+        let complete_runs = runs.filter(|run| {
+            !divides_stripe(&run[0].range.start) && !divides_stripe(&run[run.len() - 1].range.end)
+        });
+        complete_runs.flatten().map(|shard| shard.counters).sum()
+    }
+
     /// Returns `None` while a shard must count its rows.
     pub fn sum_counters(&self) -> Option<UsageCounters> {
         self.shards.iter().map(|shard| shard.counters.filter(|_| !self.has_outdated_count)).sum()
