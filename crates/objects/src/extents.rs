@@ -34,6 +34,33 @@ fn build_key(location: &Location, start: u64) -> (Blob, u64) {
     ((location.volume_id, location.blob_id.clone()), start)
 }
 
+/// Divides all bytes into those below it and the others, in the order of volume IDs, blob IDs and offsets.
+pub(crate) struct ByteBound(Blob, u64);
+
+impl ByteBound {
+    pub fn is_above_start(&self, location: &Location) -> bool {
+        let ByteBound((volume_id, blob_id), start) = self;
+        (location.volume_id, &location.blob_id, get_bounds(location).0) < (*volume_id, blob_id, *start)
+    }
+
+    /// Leaves the bytes below this bound in `locations`, and returns the others.
+    pub fn split_locations(&self, locations: &mut Vec<Location>) -> Vec<Location> {
+        let ByteBound((volume_id, blob_id), start) = self;
+        let mut upper = Vec::from_iter(locations.extract_if(.., |location| !self.is_above_start(location)));
+        for location in locations {
+            if (location.volume_id, &location.blob_id) == (*volume_id, blob_id)
+                && get_bounds(location).1 > *start
+            {
+                let (offset, upper_offset) = (location.offset.unwrap_or(0), start / UNITS_PER_BYTE);
+                let length = location.length.map(|length| length - (upper_offset - offset));
+                upper.push(Location { offset: Some(upper_offset), length, ..location.clone() });
+                (location.offset, location.length) = (Some(offset), Some(upper_offset - offset));
+            }
+        }
+        upper
+    }
+}
+
 /// A set of bytes. It maps the blob and the start of each extent to its end. Extents are disjoint.
 #[derive(Default)]
 pub(crate) struct ExtentSet(BTreeMap<(Blob, u64), u64>);
@@ -60,6 +87,11 @@ impl ExtentSet {
 
     pub fn count_extents(&self) -> usize {
         self.0.len()
+    }
+
+    /// Removes the last extent, and returns its start.
+    pub fn pop_extent(&mut self) -> Option<ByteBound> {
+        self.0.pop_last().map(|((blob, start), _)| ByteBound(blob, start))
     }
 
     pub fn overlaps_location(&self, location: &Location) -> bool {
@@ -158,6 +190,21 @@ mod tests {
             let mut garbage = released.into_iter().map(build_extent).collect();
             exclude_retained(&mut garbage, &[build_extent(retained)]);
             assert_eq!(garbage, [build_extent(expected)]);
+        }
+    }
+
+    #[test]
+    fn keep_every_byte_on_its_side_of_a_split() {
+        let mut random = SmallRng::seed_from_u64(0);
+        for _ in 0..20_000 {
+            let (locations, volume_id, offset) =
+                (draw_locations(&mut random), random.random_range(0..2), random.random_range(0..30));
+            let mut lower = locations.clone();
+            let upper = ByteBound((volume_id, HexBytes::default()), offset * UNITS_PER_BYTE)
+                .split_locations(&mut lower);
+            let expected: (BTreeSet<_>, _) =
+                list_bytes(&locations).into_iter().partition(|&byte| byte < (volume_id, offset));
+            assert_eq!((list_bytes(&lower), list_bytes(&upper)), expected, "locations={locations:?}");
         }
     }
 

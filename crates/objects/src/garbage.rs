@@ -7,22 +7,24 @@
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
     BucketId, BulkPage, BulkRow, Location, Operation, Position, PositionRange, Reply, ScanRequest,
-    ScanResponse, ShardRequest, Uuid,
+    ScanResponse, ShardRequest, Uuid, codec,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageError, StorageResult};
 
-use crate::extents::ExtentSet;
-use crate::garbage_scan::{DueGarbage, GarbageQuery, read_due_garbage};
+use crate::extents::{ByteBound, ExtentSet};
+use crate::garbage_scan::{DividedRow, DueGarbage, GarbageQuery, read_due_garbage};
 use crate::lookup::{KeyRequest, KeyRows};
 use crate::machine::{ObjectMachine, ReadResult, Reserved, start_snapshot_read};
-use crate::pipeline::Sequenced;
+use crate::pipeline::{Sequence, Sequenced};
 use crate::record_row::RecordRow;
-use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, PART_FAMILY, RECORD_FAMILY, VERSION_FAMILY};
+use crate::rows::{
+    self, GARBAGE_FAMILY, Garbage, OUTCOME_FAMILY, PART_FAMILY, RECORD_FAMILY, VERSION_FAMILY,
+};
 use crate::shard_time::{MAX_COMMIT_TIME_MS, ShardTime};
 use crate::validation::get_bucket_id;
 
-/// The garbage of a key waits while its references would add more locations than this to it, so that an entry fits
+/// A listing divides a garbage row if the key's references would add more locations than this to it, so that an entry fits
 /// in a response. It takes three versions or uploads that reference distinct extents of the same released blobs.
 const MAX_EXCLUDED_EXTENT_COUNT: usize = 2 * zonemeta_protocol::limits::MAX_LOCATION_COUNT;
 
@@ -48,6 +50,7 @@ pub(crate) struct GarbageScan {
     /// See [`DueGarbage`].
     empty_rows: Vec<(Position, Uuid)>,
     chunks: Vec<(PositionRange, u64)>,
+    divided_row: Option<Box<DividedRow>>,
 }
 
 /// Tells whether a garbage row is old enough to be listed, and older than every hold.
@@ -105,7 +108,16 @@ impl ObjectMachine {
         let (ranges, end) = self.garbage_ages.find_due_ranges(&range, |time_ms| filter.is_due(time_ms));
         let (applied_time_ms, max_rows) =
             (self.pipeline.get_applied_time().now_ms, max_rows.min(MAX_PAGE_ENTRIES) as usize);
-        let query = GarbageQuery { ranges, end, filter, holds, applied_time_ms, max_rows, max_content_bytes };
+        let query = GarbageQuery {
+            start: range.start,
+            ranges,
+            end,
+            filter,
+            holds,
+            applied_time_ms,
+            max_rows,
+            max_content_bytes,
+        };
         let memory = self.memory.clone();
         start_snapshot_read(context, reply_id, move |reader| {
             let mut page = read_due_garbage(reader, &query)?;
@@ -115,6 +127,7 @@ impl ObjectMachine {
                 reply,
                 empty_rows: page.empty_rows,
                 chunks: page.chunks,
+                divided_row: page.divided_row,
             }))
         });
     }
@@ -126,14 +139,41 @@ impl ObjectMachine {
             // A bucket that is open now was open at the snapshot.
             page.deleted_bucket_ids.retain(|&bucket_id| self.find_read_rejection(bucket_id).is_some());
         }
-        context.effects.responses.push((scan.reply_id, reply));
         for (range, min_time_ms) in scan.chunks {
             self.garbage_ages.record_chunk(range, min_time_ms);
         }
-        context.effects.operations.extend(scan.empty_rows.into_iter().map(|(position, uuid)| {
+        // An earlier acknowledgement of the lower part would delete the whole row.
+        let sequence =
+            scan.divided_row.map_or(Sequence::APPLIED, |row| self.write_divided_row(context, *row));
+        self.pipeline.respond_when_applied(
+            context.effects,
+            scan.reply_id,
+            Sequenced { value: reply, sequence },
+        );
+        for (position, uuid) in scan.empty_rows {
             let request = Box::new(ShardRequest::AcknowledgeGarbage { position, uuid });
-            Operation::CallShard { shard_id: self.shard_id, request }
-        }));
+            self.pipeline.run_when_applied(
+                context.effects,
+                sequence,
+                Operation::CallShard { shard_id: self.shard_id, request },
+            );
+        }
+    }
+
+    /// The row may have been acknowledged or divided since the snapshot. Its bytes are then listed once more.
+    fn write_divided_row(&mut self, context: &mut MachineContext<'_>, row: DividedRow) -> Sequence {
+        let DividedRow { position, uuid, outcome, superseded_at_ms, lower, upper } = row;
+        self.advance_clock(context);
+        let upper_uuid = rows::derive_following_uuid(uuid, &(self.clock.time.now_ms, &upper));
+        let (sequence, batch) = self.pipeline.open_proposal();
+        for (uuid, locations) in [(uuid, lower), (upper_uuid, upper)] {
+            let value = codec::encode_stored(&(outcome, Garbage { superseded_at_ms, locations }));
+            batch.put_row(&rows::encode_outcome_key(GARBAGE_FAMILY, &position, uuid), &value);
+            context.written_bytes += value.len();
+        }
+        self.garbage_ages.record_row(&position, superseded_at_ms);
+        self.seal_full_proposal();
+        sequence
     }
 
     /// An unexpired outcome moves from the garbage row to a row of its own.
@@ -219,40 +259,60 @@ fn take_reply(page: &mut DueGarbage, form: GarbageForm) -> StorageResult<Reply> 
     }))
 }
 
+/// The bytes that a key may not list.
+#[derive(Default)]
+pub(crate) struct ExcludedBytes {
+    pub extents: ExtentSet,
+    /// `extents` is complete only below this bound, because of [`MAX_EXCLUDED_EXTENT_COUNT`].
+    pub end: Option<ByteBound>,
+    pub read_bytes: usize,
+}
+
 /// Reads the key's record and its rows in each family that `needs_family` selects, and keeps only the locations that
-/// overlap `candidates`. Returns `None` beyond [`MAX_EXCLUDED_EXTENT_COUNT`].
+/// overlap `candidates`. Returns `None` if the rows of those families exceed `max_read_bytes`.
 pub(crate) fn find_excluded_bytes(
     reader: &dyn RowReader,
     position: &Position,
     candidates: &ExtentSet,
     filter: AgeFilter,
     needs_family: impl Fn(u8) -> bool,
-    read_bytes: &mut usize,
-) -> StorageResult<Option<ExtentSet>> {
-    let (mut excluded, mut is_within_limit) = (ExtentSet::default(), true);
+    max_read_bytes: usize,
+) -> StorageResult<Option<ExcludedBytes>> {
+    let (mut extents, mut end, mut read_bytes) = (ExtentSet::default(), None::<ByteBound>, 0);
     let max_extent_count = candidates.count_extents() + MAX_EXCLUDED_EXTENT_COUNT;
     let mut exclude_locations = |locations: Vec<Location>| {
-        let overlapping = locations.iter().filter(|location| candidates.overlaps_location(location));
-        let inserted_count = overlapping.inspect(|location| excluded.insert_location(location)).count();
-        is_within_limit &= inserted_count == 0 || excluded.count_extents() <= max_extent_count;
-        Ok(is_within_limit)
+        for location in &locations {
+            if end.as_ref().is_none_or(|end| end.is_above_start(location))
+                && candidates.overlaps_location(location)
+            {
+                extents.insert_location(location);
+                if extents.count_extents() > max_extent_count {
+                    end = extents.pop_extent();
+                }
+            }
+        }
     };
-    if let Some(value) = reader.get(&rows::encode_position_key(RECORD_FAMILY, position))? {
-        *read_bytes += value.len();
-        exclude_locations(RecordRow::decode(&value)?.packed.decode_locations()?)?;
-    }
     for family in
         [VERSION_FAMILY, PART_FAMILY, GARBAGE_FAMILY].into_iter().filter(|&family| needs_family(family))
     {
         rows::visit_key_rows(reader, family, position, |row_key, value| {
-            *read_bytes += row_key.len() + value.len();
+            read_bytes += row_key.len() + value.len();
             match family {
+                _ if read_bytes > max_read_bytes => return Ok(false),
                 VERSION_FAMILY => exclude_locations(RecordRow::decode(value)?.packed.decode_locations()?),
                 PART_FAMILY => exclude_locations(rows::decode_part(value)?.locations),
-                _ if filter.is_due(rows::decode_garbage_time_ms(value)?) => Ok(true),
+                _ if filter.is_due(rows::decode_garbage_time_ms(value)?) => {}
                 _ => exclude_locations(rows::decode_garbage(value)?.locations),
             }
+            Ok(true)
         })?;
+        if read_bytes > max_read_bytes {
+            return Ok(None);
+        }
     }
-    Ok(is_within_limit.then_some(excluded))
+    if let Some(value) = reader.get(&rows::encode_position_key(RECORD_FAMILY, position))? {
+        read_bytes += value.len();
+        exclude_locations(RecordRow::decode(&value)?.packed.decode_locations()?);
+    }
+    Ok(Some(ExcludedBytes { extents, end, read_bytes }))
 }

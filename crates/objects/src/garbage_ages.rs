@@ -2,7 +2,7 @@
 //!
 //! Garbage rows are ordered by key. A scan reports a lower bound on the times of each chunk of rows that it has read.
 //! The bound is at most the shard time that was applied at the scan's snapshot, and every later row has at least that
-//! time. It therefore stays valid, and writes need not update it.
+//! time, except a part of a divided row. It therefore stays valid, and writes need not update it.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::Excluded;
@@ -64,6 +64,18 @@ impl GarbageAges {
         self.insert_chunk(range.end, following_time_ms);
         if self.size_bytes > MAX_SIZE_BYTES {
             self.merge_pairs();
+        }
+    }
+
+    /// Accounts for a row of the key at `position` that keeps the time of an earlier one.
+    pub fn record_row(&mut self, position: &Position, time_ms: u64) {
+        let end = Position([&position.0[..], &[1]].concat().into());
+        let chunks = self.min_times_ms.range_mut(..end).rev();
+        for (start, min_time_ms) in chunks {
+            *min_time_ms = time_ms.min(*min_time_ms);
+            if start <= position {
+                break;
+            }
         }
     }
 

@@ -1,24 +1,28 @@
 //! Reads one page of due garbage from a snapshot.
 //!
-//! A page has a budget for its work, and exceeds it only by the rows of one key that has due garbage.
+//! A page has a budget for its work, and exceeds it only by the rows of the key at which its range starts. A listing reads
+//! ahead in every stripe, so the page ends before any other key with a long history.
 
 use bytes::Bytes;
 use zonemeta_protocol::{
     BulkRow, HoldScope, Location, Position, PositionRange, RowContent, Uuid, estimate_location_bytes,
 };
-use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageResult};
+use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageError, StorageResult};
 
 use crate::garbage::{AgeFilter, find_excluded_bytes};
 use crate::garbage_ages::CHUNK_ROW_COUNT;
 use crate::object_scan::split_bound;
-use crate::rows::{self, GARBAGE_FAMILY, PART_FAMILY, VERSION_FAMILY};
+use crate::rows::{self, GARBAGE_FAMILY, PART_FAMILY, StoredOutcome, VERSION_FAMILY};
 use crate::scan::ContentBudget;
 use crate::validation::get_bucket_id;
 
 /// For the garbage rows, and again for the other rows of their keys.
 const MAX_READ_BYTES: usize = 768 << 10;
+/// A later key may have this many bytes of other rows, or as many as the page's earlier keys together.
+const MIN_KEY_READ_BYTES: usize = 16 << 10;
 
 pub(crate) struct GarbageQuery {
+    pub start: Position,
     /// All that can have due rows below `end`, in order.
     pub ranges: Vec<PositionRange>,
     pub end: Position,
@@ -49,6 +53,18 @@ pub(crate) struct DueGarbage {
     pub empty_rows: Vec<(Position, Uuid)>,
     /// For [`crate::garbage_ages::GarbageAges::record_chunk`].
     pub chunks: Vec<(PositionRange, u64)>,
+    /// The page has only its lower part, and ends with that.
+    pub divided_row: Option<Box<DividedRow>>,
+}
+
+/// A garbage row whose remainder has too many locations for one entry. Its upper part must become a row of its own.
+pub(crate) struct DividedRow {
+    pub position: Position,
+    pub uuid: Uuid,
+    pub outcome: StoredOutcome,
+    pub superseded_at_ms: u64,
+    pub lower: Vec<Location>,
+    pub upper: Vec<Location>,
 }
 
 /// The due rows of one key.
@@ -227,32 +243,40 @@ fn subtract_references(
     let first_version = find_first_position(reader, VERSION_FAMILY, &first.position, &last.position)?;
     let first_part = find_first_position(reader, PART_FAMILY, &first.position, &last.position)?;
     let (mut read_bytes, mut content) = (0, ContentBudget::new(query.max_content_bytes));
-    for DueKey { position, rows, may_have_young_rows } in keys {
+    for DueKey { position, mut rows, may_have_young_rows } in keys {
         let build_bound =
             |uuid| copy_position(&rows::encode_outcome_key(GARBAGE_FAMILY, &position, uuid)[1..]);
-        if read_bytes >= MAX_READ_BYTES {
-            (page.reached, page.is_size_limited) = (position, false);
-            break;
-        }
         let has_rows = |first: &Option<Position>| first.as_ref().is_some_and(|first| *first <= position);
         let needs_family = |family| match family {
             VERSION_FAMILY => has_rows(&first_version),
             PART_FAMILY => has_rows(&first_part),
             _ => may_have_young_rows,
         };
-        let candidates = rows.iter().flat_map(|(_, locations)| locations).collect();
-        let excluded = find_excluded_bytes(
-            reader,
-            &position,
-            &candidates,
-            query.build_key_filter(&position),
-            needs_family,
-            &mut read_bytes,
-        )?;
-        let Some(excluded) = excluded else { continue };
+        let is_first_key = position <= query.start;
+        let max_read_bytes = if is_first_key { usize::MAX } else { read_bytes.max(MIN_KEY_READ_BYTES) };
+        let read_excluded_bytes = |rows: &[(Uuid, Vec<Location>)]| {
+            let (candidates, filter) = (
+                rows.iter().flat_map(|(_, locations)| locations).collect(),
+                query.build_key_filter(&position),
+            );
+            find_excluded_bytes(reader, &position, &candidates, filter, needs_family, max_read_bytes)
+        };
+        let mut excluded = if read_bytes < MAX_READ_BYTES { read_excluded_bytes(&rows)? } else { None };
+        let is_fragmented = excluded.as_ref().is_some_and(|excluded| excluded.end.is_some());
+        if is_fragmented && rows.len() > 1 {
+            rows.truncate(1);
+            excluded = read_excluded_bytes(&rows)?;
+        }
+        let Some(excluded) = excluded else {
+            (page.reached, page.is_size_limited) = (position, false);
+            break;
+        };
+        read_bytes += excluded.read_bytes;
         for (uuid, mut locations) in rows {
+            let parts =
+                excluded.end.as_ref().map(|end| (end.split_locations(&mut locations), locations.clone()));
             // The subtraction can divide one location into as many as `excluded` has extents.
-            excluded.subtract_from(&mut locations);
+            excluded.extents.subtract_from(&mut locations);
             if locations.is_empty() {
                 page.empty_rows.push((position.clone(), uuid));
             } else if content.add_bytes(estimate_location_bytes(&locations)) {
@@ -262,6 +286,22 @@ fn subtract_references(
                 });
             } else {
                 (page.reached, page.is_size_limited) = (build_bound(uuid), true);
+                return Ok(());
+            }
+            if let Some((upper, lower)) = parts {
+                let key = rows::encode_outcome_key(GARBAGE_FAMILY, &position, uuid);
+                let value = reader.get(&key)?.ok_or_else(|| {
+                    StorageError::Undecodable(format!("garbage row {key:?} has left its snapshot"))
+                })?;
+                let (outcome, superseded_at_ms) =
+                    (rows::decode_outcome(&value)?, rows::decode_garbage_time_ms(&value)?);
+                let row =
+                    DividedRow { position: position.clone(), uuid, outcome, superseded_at_ms, lower, upper };
+                page.divided_row = Some(Box::new(row));
+            }
+            if is_fragmented {
+                (page.reached, page.is_size_limited) =
+                    (build_bound(Uuid::from_u128(uuid.as_u128() + 1)), false);
                 return Ok(());
             }
         }

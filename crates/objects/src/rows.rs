@@ -72,6 +72,18 @@ pub(crate) fn derive_garbage_uuid(uuid: Uuid) -> Uuid {
     Uuid::from_u128(uuid.as_u128() ^ UUID_VERSION_MASK)
 }
 
+/// Returns a UUID for the upper part of the garbage row `uuid`, with the same time. No request ID and no result of
+/// [`derive_garbage_uuid`] equals it, and it is higher unless the row has been divided thousands of times.
+pub(crate) fn derive_following_uuid(uuid: Uuid, unique_value: &impl Serialize) -> Uuid {
+    const FIRST_NUMBER: u16 = 0x9000;
+    let high_bits = uuid.as_u64_pair().0;
+    let number = (high_bits as u16).saturating_add(1).max(FIRST_NUMBER);
+    Uuid::from_u64_pair(
+        high_bits >> u16::BITS << u16::BITS | u64::from(number),
+        codec::compute_digest(&(uuid, unique_value)),
+    )
+}
+
 /// Returns the version that a lifecycle rule has expired with the write `uuid`, or `None` for any other write.
 pub(crate) fn find_expired_version(uuid: Uuid) -> Option<u64> {
     (!is_request_uuid(uuid)).then(|| uuid.as_u64_pair().1 & zonemeta_protocol::limits::MAX_INTEGER)

@@ -12,7 +12,7 @@ use zonemeta_storage::{
 };
 
 use crate::empty_ranges::find_empty_end;
-use crate::garbage::{GarbageForm, GarbageRequest, find_excluded_bytes};
+use crate::garbage::{ExcludedBytes, GarbageForm, GarbageRequest, find_excluded_bytes};
 use crate::machine::{
     ObjectMachine, ReadResult, start_request_read, start_resumable_read, start_snapshot_read,
 };
@@ -138,13 +138,20 @@ impl ObjectMachine {
                     KeyQuery::FilterGarbage { ref mut locations, min_age_ms } => {
                         let filter = age_filter.expect("the query is FilterGarbage").with_min_age(min_age_ms);
                         let candidates = locations.iter().collect();
-                        find_excluded_bytes(reader, &position, &candidates, filter, |_| true, &mut 0)?.map_or(
-                            Reply::Done,
-                            |excluded| {
-                                excluded.subtract_from(locations);
+                        match find_excluded_bytes(
+                            reader,
+                            &position,
+                            &candidates,
+                            filter,
+                            |_| true,
+                            usize::MAX,
+                        )? {
+                            Some(ExcludedBytes { extents, end: None, .. }) => {
+                                extents.subtract_from(locations);
                                 Reply::Locations(std::mem::take(locations))
-                            },
-                        )
+                            }
+                            _ => Reply::Done,
+                        }
                     }
                 })
             }),

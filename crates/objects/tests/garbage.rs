@@ -234,3 +234,105 @@ fn start_the_grace_period_no_earlier_than_the_commit() {
         assert_eq!(list_volume_ids(&mut shard, None), [], "commit_time_ms is {commit_time_ms}");
     }
 }
+
+fn execute_versioned_write(shard: &mut Shard, key: &str, mutation: Mutation) -> u64 {
+    let write = build_write(key, shard.generate_uuid(), Condition::None, mutation);
+    get_version(shard.execute_request(set_bucket_properties(write, 0, true)))
+}
+
+fn submit_page_scan(shard: &mut Shard, start: &Position) -> zonemeta_replication::ReplyId {
+    let ShardRequest::Scan(mut scan) = build_scan(ScanKind::Garbage { min_age_ms: Some(0) }) else {
+        unreachable!()
+    };
+    scan.range.start = scan.range.start.max(start.clone());
+    shard.submit_request(ShardRequest::Scan(scan))
+}
+
+fn read_page(shard: &mut Shard, start: &Position) -> ScanResponse {
+    let reply_id = submit_page_scan(shard, start);
+    shard.run_until_idle();
+    let Ok(Reply::Scan(response)) = shard.take_answer(reply_id) else { panic!("the scan failed") };
+    assert!(response.reached > *start);
+    response
+}
+
+const KEPT_EXTENT_COUNT: u64 = 49_000;
+
+/// Releases all of the volumes 1 and 2, while seven versions keep every second byte at the start of volume 1.
+fn start_with_fragmented_garbage() -> Shard {
+    let mut shard = Shard::new();
+    let versions = [1, 2].map(|volume_id| {
+        execute_versioned_write(&mut shard, KEY, build_mutation(&[build_location(volume_id)]))
+    });
+    let build_extent =
+        |index: u64| Location { offset: Some(2 * index), length: Some(1), ..build_location(1) };
+    for first_index in 0..7 {
+        let extents = Vec::from_iter((first_index..KEPT_EXTENT_COUNT).step_by(7).map(build_extent));
+        execute_versioned_write(&mut shard, KEY, build_mutation(&extents));
+    }
+    versions.into_iter().for_each(|version| {
+        _ = execute_versioned_write(&mut shard, KEY, Mutation::DeleteVersion { version })
+    });
+    shard
+}
+
+#[test]
+fn list_exactly_the_gaps_of_a_key_with_many_extents_in_one_pass() {
+    let build_gap = |index: u64| {
+        let length = (index + 1 < KEPT_EXTENT_COUNT).then_some(1);
+        Location { offset: Some(2 * index + 1), length, ..build_location(1) }
+    };
+    let expected = Vec::from_iter((0..KEPT_EXTENT_COUNT).map(build_gap).chain([build_location(2)]));
+    let mut shard = start_with_fragmented_garbage();
+    for acknowledges in [false, true] {
+        let (mut start, mut listed) = (Position::from_slot(0), Vec::new());
+        while !start.0.ends_with(&[0xFF]) || start.0.len() != STRIPE_PREFIX_BYTES + 1 {
+            let page = read_page(&mut shard, &start);
+            for entry in page.entries {
+                let ListEntry::Garbage { uuid, locations, .. } = entry else { panic!("expected garbage") };
+                assert!(locations.len() <= 30_000);
+                listed.extend(locations);
+                if acknowledges {
+                    acknowledge_entry(&mut shard, uuid);
+                }
+            }
+            start = page.reached;
+        }
+        listed.sort();
+        assert!(listed == expected, "{} locations are listed", listed.len());
+    }
+    assert!(shard.list_rows(GARBAGE_FAMILY).is_empty());
+}
+
+#[test]
+fn list_the_lower_part_of_a_row_only_once_its_division_is_applied() {
+    let mut shard = start_with_fragmented_garbage();
+    let reply_id = submit_page_scan(&mut shard, &LAYOUT.locate_key(KEY));
+    shard.finish_reads();
+    assert!(!shard.responses.contains_key(&reply_id));
+    shard.commit_proposals();
+    assert!(matches!(shard.take_answer(reply_id), Ok(Reply::Scan(page)) if page.entries.len() == 1));
+}
+
+#[test]
+fn read_a_long_history_only_for_a_page_that_starts_at_its_key() {
+    let mut shard = Shard::new();
+    let position = LAYOUT.locate_key(KEY);
+    let is_earlier = |key: &String| LAYOUT.locate_key(key).0[..2] == position.0[..2];
+    let earlier_key = (0..).map(|index| format!("a{index}")).find(is_earlier).unwrap();
+    for (key, version_count) in [(&earlier_key[..], 1), (KEY, 3000)] {
+        let versions = Vec::from_iter((0..version_count).map(|volume_id| {
+            execute_versioned_write(&mut shard, key, build_mutation(&[build_location(volume_id)]))
+        }));
+        execute_versioned_write(&mut shard, key, Mutation::DeleteVersion { version: versions[0] });
+    }
+    // A read of the oldest versions fails.
+    let build_version_key = |version: u64| {
+        [&[zonemeta_objects::rows::VERSION_FAMILY], &position.0[..], &[0], &(!version).to_be_bytes()].concat()
+    };
+    shard.engine.damage_span((build_version_key(1000), build_version_key(0)));
+    let page = read_page(&mut shard, &Position::from_slot(0));
+    assert_eq!((page.entries.len(), &page.reached), (1, &position));
+    shard.engine.clear_damage();
+    assert_eq!(read_page(&mut shard, &position).entries.len(), 1);
+}
