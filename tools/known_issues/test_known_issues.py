@@ -21,13 +21,8 @@ SCRIPT_NAMES = [
     "faults/staggered_zone_loss_blocks_tail",
     "faults/pending_split_blocks_tail",
     "faults/restart_discards_tail_beside_standbys",
-    "faults/quota_ignores_known_usage",
-    "storage/bucket_settings_exceed_memory",
-    "storage/deleted_buckets_keep_memory",
     "storage/queued_scans_exceed_memory",
     "storage/long_keys_exceed_memory",
-    "storage/empty_buckets_delay_expiry",
-    "storage/written_key_never_expires",
 ]
 TIMEOUT_S = 300
 

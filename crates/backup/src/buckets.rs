@@ -69,8 +69,9 @@ impl RestoredBucket {
     /// Returns the settings that its copy gets after the objects. A running rule would expire them for their old times.
     pub fn build_update(&self) -> BucketUpdate {
         let BucketSettings { feed, lifecycle_rules, quota, .. } = self.settings.clone();
-        let rules =
-            Vec::from_iter(lifecycle_rules.into_iter().map(|rule| LifecycleRule { is_paused: true, ..rule }));
+        let rules = Vec::from_iter(
+            lifecycle_rules.iter().map(|rule| LifecycleRule { is_paused: true, ..rule.clone() }),
+        );
         BucketUpdate {
             versioning: None,
             change_retention_s: feed.map(|feed| feed.retention_s),

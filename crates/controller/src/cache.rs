@@ -10,6 +10,7 @@ use zonemeta_protocol::{
 };
 
 use crate::catalog::{build_changes, collect_page};
+use crate::catalog_memory::CatalogMemory;
 
 /// Bounds the time that one page of buckets spends on the names of deleted ones.
 const MAX_EXAMINED_NAME_COUNT: usize = 10_000;
@@ -24,6 +25,7 @@ pub struct CatalogCache {
     version: u64,
     /// The sum of the digests of the entries' versions, each of which belongs to one change.
     digest: u64,
+    memory: CatalogMemory,
 }
 
 impl CatalogCache {
@@ -89,9 +91,11 @@ impl CatalogCache {
         let mut has_changed = false;
         for entry in entries {
             if entry.version > self.get_entry(&entry.name).map_or(0, |cached| cached.version) {
+                self.memory += CatalogMemory::from_entry(&entry);
                 let entry = Arc::new(entry);
                 if let Some(previous) = self.entries.insert(entry.name.clone(), entry.clone()) {
                     self.digest = self.digest.wrapping_sub(compute_digest(&previous.version));
+                    self.memory -= CatalogMemory::from_entry(&previous);
                     self.entries_by_version.remove(&previous.version);
                     previous.iter_bucket_ids().for_each(|id| _ = self.entries_by_bucket_id.remove(&id));
                 }
@@ -117,6 +121,10 @@ impl CatalogCache {
     /// Caches with the same entries have the same digest.
     pub fn get_digest(&self) -> u64 {
         self.digest
+    }
+
+    pub fn get_memory(&self) -> CatalogMemory {
+        self.memory
     }
 
     pub fn get_name_count(&self) -> usize {

@@ -10,22 +10,17 @@ use zonemeta_protocol::limits::{
 };
 use zonemeta_protocol::{
     BucketId, BucketInfo, BucketLayout, BucketOptions, BucketSettings, CatalogBounds, CatalogChanges,
-    CatalogEntry, CatalogSync, DeletionPhase, ERA_SHIFT, Error, NodeId, Operation, Timestamp, UsedTimes,
-    paging,
+    CatalogEntry, CatalogSync, DeletionPhase, ERA_SHIFT, Error, Operation, Timestamp, UsedTimes, paging,
 };
 
 use crate::ControlMachine;
+use crate::catalog_memory::{CatalogLimit, CatalogMemory, compute_max_name_count};
 use crate::counters::Counters;
 use crate::purge_schedule::PurgeSchedule;
 
 /// A name with this many deleted buckets cannot be created again. A bucket takes at most 56 bytes in a row
 /// and 210 in a message, so an entry stays below 570 KiB and 2.2 MiB.
 pub const MAX_DELETED_BUCKETS_PER_NAME: usize = 10_000;
-
-/// The memory of a name on the controller's leader: in this catalog, in the node's copy and in the cache of its client.
-const MEMORY_BYTES_PER_NAME: usize = 2 << 10;
-/// The part of that which every node has.
-pub const COPY_BYTES_PER_NAME: usize = 1 << 10;
 
 /// Each mutation returns the changed entry, or `None` if it has no effect. [`Catalog::insert_entry`] then
 /// makes the change visible.
@@ -45,20 +40,28 @@ pub(crate) struct Catalog {
     existing_names: BTreeSet<String>,
     purge_schedule: PurgeSchedule,
     max_name_count: Option<usize>,
+    memory: CatalogMemory,
     reservation: Option<Reservation>,
 }
 
-/// Applies to every node, because any can come to lead the controller.
-pub fn compute_max_name_count(memory_bytes: usize) -> usize {
-    memory_bytes / MEMORY_BYTES_PER_NAME
-}
-
 impl ControlMachine {
-    /// Refuses new bucket names once the existing ones take about `memory_bytes`. The names count toward `account`.
+    /// Refuses new bucket names and larger settings once the buckets take about `memory_bytes`. The entries count toward `account`.
     pub fn limit_catalog_memory(&mut self, memory_bytes: usize, account: &MemoryAccount) {
         self.catalog.reservation = Some(account.reserve_bytes(0));
         self.catalog.update_reservation();
         self.catalog.max_name_count = Some(compute_max_name_count(memory_bytes));
+    }
+
+    /// Fails if `entry` adds to the catalog what the memory of some node does not allow.
+    pub(crate) fn check_catalog_limit(&self, entry: &CatalogEntry) -> Result<(), Error> {
+        let (catalog, nodes) = (&self.catalog, &self.topology.get_map().nodes);
+        let reported = self.measurements.find_catalog_limit(nodes.iter().map(|node| node.id));
+        let limits = reported.map(|(count, node_id)| (count, Some(node_id))).into_iter();
+        let lowest =
+            limits.chain(catalog.max_name_count.map(|count| (count, None))).min_by_key(|&(count, _)| count);
+        let Some((max_name_count, node_id)) = lowest else { return Ok(()) };
+        let limit = CatalogLimit { max_name_count, node_id, node_count: nodes.len() };
+        limit.check_change(catalog.memory, catalog.entries.len(), catalog.entries.get(&entry.name), entry)
     }
 }
 
@@ -76,7 +79,9 @@ impl Catalog {
             self.existing_names.remove(&entry.name);
         }
         self.names_by_version.insert(entry.version, entry.name.clone());
+        self.memory += CatalogMemory::from_entry(&entry);
         if let Some(previous) = self.entries.insert(entry.name.clone(), entry) {
+            self.memory -= CatalogMemory::from_entry(&previous);
             self.names_by_version.remove(&previous.version);
         }
         self.update_reservation();
@@ -84,7 +89,7 @@ impl Catalog {
 
     fn update_reservation(&mut self) {
         if let Some(reservation) = &mut self.reservation {
-            reservation.set_size(self.entries.len() * (MEMORY_BYTES_PER_NAME - COPY_BYTES_PER_NAME));
+            reservation.set_size(self.memory.leader_bytes);
         }
     }
 
@@ -144,22 +149,6 @@ impl Catalog {
 
     fn collect_page<'a>(&self, names: impl Iterator<Item = &'a String>) -> Vec<CatalogEntry> {
         collect_page(names.map(|name| &self.entries[name]))
-    }
-
-    /// `reported_limit` is the lowest that a node has reported.
-    pub fn check_name_limit(&self, name: &str, reported_limit: Option<(usize, NodeId)>) -> Result<(), Error> {
-        let name_count = self.entries.len();
-        let (max_count, owner) = match (reported_limit, self.max_name_count) {
-            _ if self.entries.contains_key(name) => return Ok(()),
-            (Some((count, node_id)), _) if name_count >= count => (count, format!("node {node_id}")),
-            (_, Some(count)) if name_count >= count => (count, "the controller's leader".to_owned()),
-            _ => return Ok(()),
-        };
-        Err(Error::invalid_argument(format!(
-            "the catalog has {name_count} bucket names, including those of deleted buckets, and the memory of \
-             {owner} allows {max_count}; raise memory_mib on every node with such a limit, or reuse the name of a \
-             deleted bucket"
-        )))
     }
 
     pub fn create_bucket(
@@ -285,9 +274,15 @@ impl Catalog {
     /// Call once per tick.
     pub fn poll_purges(&mut self) -> Vec<Operation> {
         self.purge_schedule.handle_tick(|name, bucket_id| {
+            let history = &self.entries.get(name)?.deleted;
             let deleted =
-                self.entries.get(name)?.deleted.iter().find(|bucket| bucket.layout.bucket_id == bucket_id)?;
-            Some(Operation::PurgeBucket { bucket: name.to_owned(), deleted: Box::new(deleted.clone()) })
+                &history[history.binary_search_by_key(&bucket_id, |bucket| bucket.layout.bucket_id).ok()?];
+            // A purge rewrites the entry.
+            let cost = usize::from(deleted.layout.stripe_count) + history.len() / 4;
+            Some((
+                Operation::PurgeBucket { bucket: name.to_owned(), deleted: Box::new(deleted.clone()) },
+                cost,
+            ))
         })
     }
 

@@ -6,6 +6,7 @@ mod bucket_bindings;
 mod bucket_updates;
 mod cache;
 mod catalog;
+mod catalog_memory;
 mod counters;
 mod credentials;
 mod delta_budget;
@@ -27,9 +28,8 @@ mod topology;
 mod version_bases;
 
 pub use cache::CatalogCache;
-pub use catalog::{
-    COPY_BYTES_PER_NAME, MAX_DELETED_BUCKETS_PER_NAME, collect_page, compute_max_name_count, is_page_full,
-};
+pub use catalog::{MAX_DELETED_BUCKETS_PER_NAME, collect_page, is_page_full};
+pub use catalog_memory::{CatalogMemory, compute_max_name_count};
 pub use machine::ControlMachine;
 pub use recovery::{
     read_catalog_version, recover_machine_state, write_later_credentials, write_later_entries,

@@ -309,8 +309,6 @@ impl ControlMachine {
             }
             ControlRequest::GetBucket { name } => (name, None),
             ControlRequest::CreateBucket { name, stripe_count, creation_token, options } => {
-                let node_ids = self.topology.get_map().nodes.iter().map(|node| node.id);
-                catalog.check_name_limit(name, self.measurements.find_catalog_limit(node_ids))?;
                 let created_at = context.get_timestamp();
                 let initial_update = options.get_initial_update();
                 if let Some(update) = &initial_update {
@@ -319,11 +317,13 @@ impl ControlMachine {
                     Feature::BucketSettings.check_enabled(cluster_version, subject)?;
                     update.validate()?;
                 }
+                let counters = catalog.counters;
                 let mut entry =
                     catalog.create_bucket(name, *stripe_count, *creation_token, options, created_at)?;
                 if let (Some(entry), Some(update)) = (&mut entry, &initial_update) {
                     crate::bucket_updates::begin_initial_update(entry, update)?;
                 }
+                self.check_new_entry(entry.as_ref(), counters)?;
                 entry.iter_mut().for_each(|entry| self.inherit_fences(entry));
                 (name, entry)
             }
@@ -362,7 +362,10 @@ impl ControlMachine {
             ControlRequest::BeginBucketUpdate { name, bucket_id, last_generation, update } => {
                 Feature::BucketSettings
                     .check_enabled(self.cluster_version.max(context.cluster_version), "update_bucket")?;
-                (name, catalog.begin_update(name, *bucket_id, *last_generation, update)?)
+                let counters = catalog.counters;
+                let entry = catalog.begin_update(name, *bucket_id, *last_generation, update)?;
+                self.check_new_entry(entry.as_ref(), counters)?;
+                (name, entry)
             }
             ControlRequest::FinishBucketUpdate { name, bucket_id, settings } => {
                 (name, catalog.finish_update(name, *bucket_id, settings))
@@ -384,6 +387,13 @@ impl ControlMachine {
             validate_bucket_name(name)?;
         }
         Ok(ControlResponse::Entry(self.catalog.get_entry(name)))
+    }
+
+    /// `counters` are those from before the entry was built, to which a refusal returns.
+    fn check_new_entry(&mut self, entry: Option<&CatalogEntry>, counters: Counters) -> Result<(), Error> {
+        entry
+            .map_or(Ok(()), |entry| self.check_catalog_limit(entry))
+            .inspect_err(|_| self.catalog.counters = counters)
     }
 
     /// Writes the rows of a changed entry in one proposal.

@@ -89,8 +89,10 @@ fn check_cluster_version(version: u32) -> StorageResult<u32> {
 }
 
 pub(crate) fn write_file(fs: &dyn FileSystem, path: &Path, value: &impl codec::Stored) -> StorageResult<()> {
-    let body = codec::encode_stored(&(FORMAT_VERSION, value));
-    let bytes = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();
+    let mut bytes = vec![0; size_of::<u32>()];
+    codec::encode_stored_into(&(FORMAT_VERSION, value), &mut bytes);
+    let (checksum, body) = bytes.split_at_mut(size_of::<u32>());
+    checksum.copy_from_slice(&crc32fast::hash(body).to_le_bytes());
     Ok(fs.replace_file(path, &bytes)?)
 }
 

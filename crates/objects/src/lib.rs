@@ -18,6 +18,7 @@
 //! | `retention_policy` | Garbage holds, and the retention periods of the cluster |
 //! | `tombstones`, `tombstone_retention` | What an import may not restore unasked, and for how long that is known |
 //! | `buckets` | Bucket fences, tombstones and the emptiness check |
+//! | `bucket_table`, `descriptor_map`, `bucket_archive` | The stored descriptors, their form in memory, and that of deleted buckets |
 //! | `reconciliation` | The catalog's bucket IDs after a recovery from a lost quorum |
 //! | `scan`, `version_reads`, `upload_reads` | Bounded scans of a stripe, and reads of versions and parts |
 //! | `bulk_scan`, `object_scan` | The pages of partitions |
@@ -27,6 +28,7 @@
 //! | `memory` | The reservations of large results and large replaced rows |
 //! | `outcome_filter`, `empty_ranges`, `history_free_ranges`, `directory_cache` | Avoidable lookups and scans |
 
+mod bucket_archive;
 mod bucket_table;
 mod buckets;
 mod bulk_scan;
@@ -35,6 +37,7 @@ mod change_feed;
 mod commit_clock;
 mod conditions;
 mod descriptor_exchange;
+mod descriptor_map;
 mod digest;
 mod directory_cache;
 mod empty_ranges;

@@ -236,6 +236,9 @@ impl ObjectMachine {
         context: &mut MachineContext<'_>,
         position: &Position,
     ) -> StorageResult<()> {
+        if self.start_waiting_rescan(context, position) {
+            return Ok(());
+        }
         let mut queue = self.blocked_keys.remove(position).expect("a lookup blocks its key");
         while let Some(request) = queue.pop_front() {
             if let Some(position) = self.start_lookup(context, request)? {

@@ -19,6 +19,7 @@ use zonemeta_replication::{
 };
 use zonemeta_storage::{BlockReads, CachedRead, RowReader, StorageResult};
 
+use crate::bucket_archive::ArchivedRows;
 use crate::bucket_table::BucketTable;
 use crate::buckets::{EmptinessCheck, INITIALIZATION_REJECTION};
 use crate::caller_lead::CallerLead;
@@ -30,7 +31,7 @@ use crate::garbage::GarbageScan;
 use crate::garbage_ages::GarbageAges;
 use crate::history_free_ranges::HistoryFreeRanges;
 use crate::in_flight::InFlightRows;
-use crate::lifecycle::{Lifecycle, LifecyclePacer, StepResult};
+use crate::lifecycle::{Lifecycle, LifecyclePacer, LifecycleRead};
 use crate::lookup::{KeyAction, KeyRequest, KeyWrite, Lookup, QUEUE_REJECTION};
 use crate::machine_state::{MachineState, StateExtension};
 use crate::memory::{RequestMemory, Reservation};
@@ -64,6 +65,7 @@ pub struct ObjectSettings {
 #[allow(clippy::large_enum_variant, reason = "the result is boxed, and `Lookup` is the most frequent")]
 pub(crate) enum ReadResult {
     Buckets(Box<BucketTable>, StoredPolicy),
+    ArchivedRows(Box<ArchivedRows>),
     Reply(ReplyId, Reserved<Reply>),
     /// The range of the watch has no record below the position.
     ObjectScan(ReplyId, Reserved<Reply>, WatchId, Position),
@@ -72,7 +74,7 @@ pub(crate) enum ReadResult {
     Lookup(Lookup),
     Emptiness(EmptinessCheck),
     Sweep(SweepStep),
-    Lifecycle(StepResult),
+    Lifecycle(LifecycleRead),
     Garbage(GarbageScan),
     CountPage(Option<StripeSums>),
 }
@@ -159,6 +161,8 @@ pub struct ObjectMachine {
     load_state: LoadState,
     signing_key: SigningKey,
     pub(crate) buckets: BucketTable,
+    /// For `buckets`, as of the latest tick.
+    bucket_reservation: Reservation,
     /// One counter for all keys, so a key's version increases across deletion and recreation.
     pub(crate) version_counter: u64,
     /// See [`StateExtension::epoch`].
@@ -207,6 +211,7 @@ impl ObjectMachine {
             descriptor: descriptor.clone(),
             load_state: LoadState::NotStarted,
             signing_key: settings.signing_key,
+            bucket_reservation: settings.memory.0.get_account(MemoryClass::Catalog).reserve_bytes(0),
             memory: settings.memory,
             buckets: BucketTable::default(),
             version_counter: state.version_counter,
@@ -294,10 +299,10 @@ impl ObjectMachine {
     pub(crate) fn start_loading(&mut self, context: &mut MachineContext<'_>) -> bool {
         if matches!(self.load_state, LoadState::NotStarted) {
             self.load_state = LoadState::Loading(Vec::new());
-            let range = self.range.clone();
+            let (range, now_ms) = (self.range.clone(), self.get_feed_time_ms());
             start_read(context, move |reader| {
                 let policy = StoredPolicy::load_row(reader, &range.start)?;
-                Ok(ReadResult::Buckets(Box::new(BucketTable::load_rows(reader, &range)?), policy))
+                Ok(ReadResult::Buckets(Box::new(BucketTable::load_rows(reader, &range, now_ms)?), policy))
             });
         }
         matches!(self.load_state, LoadState::Loaded)
@@ -309,10 +314,7 @@ impl ObjectMachine {
         buckets: BucketTable,
     ) -> StorageResult<()> {
         self.buckets = buckets;
-        // A recovery can have lost the machine state, and kept the rows.
-        for (_, descriptor) in self.buckets.iter_descriptors(zonemeta_protocol::BucketId(0)) {
-            self.lifecycle.handle_settings(&descriptor.settings);
-        }
+        self.schedule_all_buckets();
         self.complete_descriptor_rows();
         self.advance_count(context);
         self.request_quota_checks(context);
@@ -497,7 +499,8 @@ impl StateMachine for ObjectMachine {
             ReadResult::HistoryScan(end) => self.history_free_ranges.finish_scan(end),
             ReadResult::Lookup(lookup) => self.handle_lookup(context, lookup)?,
             ReadResult::Emptiness(check) => self.handle_emptiness(context, check),
-            ReadResult::Lifecycle(result) => self.handle_lifecycle_step(context, result)?,
+            ReadResult::Lifecycle(read) => self.handle_lifecycle_read(context, read)?,
+            ReadResult::ArchivedRows(rows) => self.handle_archived_rows(context, *rows),
             ReadResult::Sweep(step) => self.handle_sweep_step(context, step),
             ReadResult::Garbage(scan) => self.handle_garbage_scan(context, scan),
             ReadResult::CountPage(sums) => self.handle_count_page(context, sums),
@@ -562,6 +565,7 @@ impl StateMachine for ObjectMachine {
                 Waiter::Operation(operation) => context.effects.operations.push(*operation),
                 Waiter::LogRead(reply_id, request) => self.serve_log_read(context, reply_id, request),
                 Waiter::HistoryScan => self.start_history_scan(context),
+                Waiter::KeyRescan(position) => self.start_rescan_read(context, position),
                 Waiter::Memory(reservation) => drop(reservation),
             }
         }
@@ -574,7 +578,12 @@ impl StateMachine for ObjectMachine {
 
     fn prepare_split(&mut self, context: &mut MachineContext<'_>, start: &Position) -> bool {
         let is_loaded = self.start_loading(context);
-        if is_loaded {
+        if let Some((_, bucket_id, _)) = start.split()
+            && self.buckets.archive.contains_id(bucket_id)
+        {
+            self.load_archived_buckets(context, [bucket_id.0].into(), None);
+            return false;
+        } else if is_loaded {
             self.copy_descriptor(start);
             self.write_reconciled_state(start);
             self.write_policy_row(start);
@@ -602,6 +611,8 @@ impl StateMachine for ObjectMachine {
         self.advance_sweep(context);
         self.trim_log(context);
         self.tick_lifecycle(context);
+        self.buckets.archive_buckets(self.pipeline.get_applied_sequence(), self.get_feed_time_ms());
+        self.bucket_reservation.set_size(self.buckets.estimate_size_bytes());
         self.directories.handle_tick();
         if Feature::Usage.is_enabled(context.cluster_version) && self.start_loading(context) {
             self.advance_count(context);

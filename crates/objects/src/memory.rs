@@ -3,6 +3,9 @@
 //! Admission control knows only the size of a request. A get of 50 bytes can return a megabyte, and a delete can
 //! propose one. Such a request reserves its real size here, or is rejected before it has any effect.
 
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
 pub(crate) use zonemeta_memory::Reservation;
 use zonemeta_memory::{MemoryClass, MemoryPool};
 use zonemeta_protocol::Rejection;
@@ -32,4 +35,13 @@ impl RequestMemory {
         let has_capacity = account.get_used_bytes() < account.get_limit_bytes() / divisor;
         if has_capacity { Ok(Some(account.reserve_bytes(size_bytes))) } else { Err(MEMORY_REJECTION) }
     }
+}
+
+/// The nodes of a B-tree are about half full.
+pub(crate) fn estimate_tree_bytes<K, V>(tree: &BTreeMap<K, V>) -> usize {
+    2 * tree.len() * (size_of::<K>() + size_of::<V>())
+}
+
+pub(crate) fn estimate_hash_map_bytes<K, V>(map: &FxHashMap<K, V>) -> usize {
+    map.capacity() * (size_of::<(K, V)>() + 1) * 8 / 7
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use zonemeta_protocol::{BucketLayout, ChangeLogRequest, CommitStamp, Operation, Rejection, Reply};
+use zonemeta_protocol::{BucketLayout, ChangeLogRequest, CommitStamp, Operation, Position, Rejection, Reply};
 use zonemeta_replication::{MachineEffects, Proposal, ReplyId};
 use zonemeta_storage::WriteBatchBuilder;
 
@@ -52,6 +52,8 @@ pub(crate) enum Waiter {
     Lookup(Box<Lookup>),
     /// See [`crate::history_free_ranges`].
     HistoryScan,
+    /// Like `Lookup`, for the due rows of the key.
+    KeyRescan(Position),
     Memory(Reservation),
 }
 

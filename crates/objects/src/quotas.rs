@@ -17,6 +17,7 @@ use zonemeta_storage::StorageResult;
 
 use crate::lookup::{KeyRows, KeyWrite};
 use crate::machine::ObjectMachine;
+use crate::memory::estimate_tree_bytes;
 use crate::pipeline::Sequenced;
 use crate::record_row::RecordRow;
 use crate::usage::StripeId;
@@ -73,6 +74,10 @@ impl QuotaTable {
             self.shares.insert(stripe_id, codec::decode::<Tagged<_>>(value)?.0);
         }
         Ok(parsed.is_some())
+    }
+
+    pub fn estimate_size_bytes(&self) -> usize {
+        estimate_tree_bytes(&self.shares) + estimate_tree_bytes(&self.requested_checks)
     }
 }
 

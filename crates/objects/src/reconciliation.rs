@@ -1,5 +1,6 @@
 //! A shard's part in the reconciliation with the catalog. [`zonemeta_protocol::Reconciliation`] has the protocol.
 
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::MAX_IMPORTED_COUNTER;
 use zonemeta_protocol::{
@@ -95,16 +96,38 @@ impl ObjectMachine {
         let descriptors = self.buckets.iter_descriptors(BucketId(0));
         let deleted = descriptors.filter(|(_, descriptor)| descriptor.status.state == BucketState::Deleted);
         let deleted_ids = BucketIdSet::from_iter(deleted.map(|(bucket_id, _)| bucket_id));
-        Some(move |bucket_id| reconciled.is_dead(bucket_id) || deleted_ids.contains_id(bucket_id))
+        let archived_ids = self.buckets.archive.ids.clone();
+        Some(move |bucket_id| {
+            reconciled.is_dead(bucket_id)
+                || deleted_ids.contains_id(bucket_id)
+                || archived_ids.contains(bucket_id.0)
+        })
     }
 
     pub(crate) fn reconcile_buckets(
         &mut self,
         context: &mut MachineContext<'_>,
         reply_id: ReplyId,
-        mut request: Reconciliation,
+        request: Reconciliation,
     ) {
         context.effects.responses.push((reply_id, Ok(Reply::Done)));
+        self.apply_reconciliation(context, request);
+    }
+
+    pub(crate) fn apply_reconciliation(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        mut request: Reconciliation,
+    ) {
+        if request.catalog.era > self.buckets.reconciled.value.catalog.era {
+            let state = ReconciledState { catalog: request.catalog.clone(), ..ReconciledState::default() };
+            let archived_ids = self.buckets.archive.ids.iter();
+            let revived_ids =
+                RoaringBitmap::from_iter(archived_ids.filter(|&id| !state.is_dead(BucketId(id))));
+            if !revived_ids.is_empty() {
+                return self.load_archived_buckets(context, revived_ids, Some(request));
+            }
+        }
         let page = request.take_page();
         let Reconciliation { shard_era, catalog, epoch, .. } = request;
         let previous = &self.buckets.reconciled.value;
@@ -133,6 +156,8 @@ impl ObjectMachine {
                 value: ReconciledState { shard_era, catalog, age_offset, imported_count },
                 sequence,
             };
+            self.buckets.compute_totals();
+            self.schedule_all_buckets();
             self.write_reconciled_state(&self.range.start.clone());
             self.discard_log(context);
             self.seal_full_proposal();

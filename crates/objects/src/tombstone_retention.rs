@@ -8,12 +8,14 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::IMPORTED_LOCATIONS_VERSION;
 use zonemeta_protocol::{
-    BucketLayout, BucketState, CatalogSummary, DiskFullness, Position, STRIPE_PREFIX_BYTES, Timestamp, codec,
+    BucketId, BucketLayout, BucketState, CatalogSummary, DiskFullness, Position, STRIPE_PREFIX_BYTES,
+    Timestamp, codec,
 };
 use zonemeta_replication::MachineContext;
 use zonemeta_storage::StorageResult;
 
 use crate::machine::ObjectMachine;
+use crate::memory::estimate_hash_map_bytes;
 use crate::rows::{BUCKET_FAMILY, encode_position_key};
 use crate::validation::get_bucket_id;
 use crate::write::Evaluation;
@@ -70,7 +72,11 @@ pub(crate) enum Retention {
 
 /// Includes unapplied changes.
 #[derive(Default)]
-pub(crate) struct RetentionTable(FxHashMap<StripePrefix, StripeState>);
+pub(crate) struct RetentionTable {
+    /// Omits the stripes of archived buckets.
+    states: FxHashMap<StripePrefix, StripeState>,
+    pub has_archived_states: bool,
+}
 
 fn get_stripe_prefix(position: &Position) -> StripePrefix {
     *position.0.first_chunk().expect("validation rejects truncated positions")
@@ -85,27 +91,43 @@ impl RetentionTable {
         let ((stripe, bounds), remainder): ((_, CollectedBounds), _) = codec::decode_prefix(value)?;
         let usage = if remainder.is_empty() { StripeUsage::default() } else { codec::decode(remainder)? };
         // A row that was added for a split that then failed is never updated.
-        let state = self.0.entry(stripe).or_default();
+        let state = self.states.entry(stripe).or_default();
         let version_offset = state.usage.version_offset.max(usage.version_offset);
         *state = StripeState { is_discarded: bounds.max_version > 0, usage }.max(*state);
         state.usage.version_offset = version_offset;
         Ok(())
     }
 
+    pub fn insert_states(&mut self, other: RetentionTable) {
+        self.states.extend(other.states);
+    }
+
+    /// Leaves the rows.
+    pub fn remove_states(&mut self, bucket_id: BucketId, slots: &[u16]) {
+        for &slot in slots {
+            self.has_archived_states |=
+                self.states.remove(&get_stripe_prefix(&Position::new(slot, bucket_id, &[]))).is_some();
+        }
+    }
+
+    pub fn estimate_size_bytes(&self) -> usize {
+        estimate_hash_map_bytes(&self.states)
+    }
+
     fn get_state(&self, position: &Position) -> StripeState {
-        self.0.get(&get_stripe_prefix(position)).copied().unwrap_or_default()
+        self.states.get(&get_stripe_prefix(position)).copied().unwrap_or_default()
     }
 
     pub fn has_state(&self, position: &Position) -> bool {
-        self.0.contains_key(&get_stripe_prefix(position))
+        self.states.contains_key(&get_stripe_prefix(position))
     }
 
     fn iter_states(&self, layout: BucketLayout) -> impl Iterator<Item = &StripeState> {
-        layout.iter_stripe_ranges().filter_map(|stripe| self.0.get(&get_stripe_prefix(&stripe.start)))
+        layout.iter_stripe_ranges().filter_map(|stripe| self.states.get(&get_stripe_prefix(&stripe.start)))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.states.is_empty() && !self.has_archived_states
     }
 
     pub fn get_version_offset(&self, position: &Position) -> u64 {
@@ -184,7 +206,7 @@ impl ObjectMachine {
 
     /// Call before a reconciliation with `catalog` deletes or reopens buckets.
     pub(crate) fn reconcile_retention(&mut self, catalog: &CatalogSummary) {
-        for prefix in Vec::from_iter(self.buckets.retention.0.keys().copied()) {
+        for prefix in Vec::from_iter(self.buckets.retention.states.keys().copied()) {
             let position = Position(prefix.to_vec().into());
             let bucket_id = get_bucket_id(&position);
             let was_deleted = self.buckets.get_status(bucket_id).value.state == BucketState::Deleted;
@@ -213,7 +235,9 @@ impl ObjectMachine {
     }
 
     fn set_stripe_state(&mut self, position: &Position, state: StripeState) {
-        if self.buckets.retention.0.insert(get_stripe_prefix(position), state).unwrap_or_default() != state {
+        if self.buckets.retention.states.insert(get_stripe_prefix(position), state).unwrap_or_default()
+            != state
+        {
             let stripe_start = Position(position.0.slice(..STRIPE_PREFIX_BYTES));
             self.write_retention_row(&stripe_start.max(self.range.start.clone()));
         }
@@ -221,7 +245,8 @@ impl ObjectMachine {
 
     /// Stores the state of a stripe, if it has any, for the part of it that begins at `start`.
     pub(crate) fn write_retention_row(&mut self, start: &Position) {
-        let Some((stripe, state)) = self.buckets.retention.0.get_key_value(&get_stripe_prefix(start)) else {
+        let Some((stripe, state)) = self.buckets.retention.states.get_key_value(&get_stripe_prefix(start))
+        else {
             return;
         };
         let bounds = if state.is_discarded { CollectedBounds::ALL } else { CollectedBounds::EMPTY };

@@ -12,7 +12,7 @@ const VERSIONED: BucketSettings = BucketSettings {
     versioning: true,
     feed: None,
     is_initial: false,
-    lifecycle_rules: Vec::new(),
+    lifecycle_rules: SharedRules::EMPTY,
     version_base: 0,
     quota: None,
 };
@@ -210,7 +210,7 @@ fn fence_bucket_with_lost_deletion_until_controller_has_heard_every_shard() {
 fn pause_rules_that_only_the_shard_has_when_the_controller_is_recovered() {
     let build_settings = |generation, is_paused| {
         let rule = LifecycleRule { expire_after_s: Some(60), is_paused, ..Default::default() };
-        BucketSettings { generation, lifecycle_rules: vec![rule], ..Default::default() }
+        BucketSettings { generation, lifecycle_rules: vec![rule].into(), ..Default::default() }
     };
     let merge_settings = |shard: &mut Shard, settings: BucketSettings| {
         let command = BucketCommand::MergeDescriptor(settings.into());

@@ -24,7 +24,14 @@ fn start_shard() -> Shard {
 
 /// Returns `None` for a gap.
 fn count_changes(shard: &mut Shard, skips_gaps: bool) -> Option<usize> {
+    read_page(shard, CommitStamp::default(), skips_gaps)
+        .map(|page| iter_logged_changes(&page.changes).count())
+}
+
+/// Returns `None` for a gap.
+fn read_page(shard: &mut Shard, start: CommitStamp, skips_gaps: bool) -> Option<ChangeLogPage> {
     let request = ChangeLogRequest {
+        start,
         range: shard.descriptor.range.clone(),
         bucket_id: Some(LAYOUT.bucket_id),
         skips_gaps,
@@ -35,7 +42,7 @@ fn count_changes(shard: &mut Shard, skips_gaps: bool) -> Option<usize> {
     let answer = shard.execute_request(ShardRequest::ReadChangeLog(Box::new(request)));
     let Ok(Reply::ChangeLog(reply)) = answer else { panic!("answer is {answer:?}") };
     let ChangeLogReply::Page(page) = *reply else { return None };
-    Some(iter_logged_changes(&page.changes).count())
+    Some(page)
 }
 
 fn has_remaining_rows(shard: &mut Shard) -> bool {
@@ -77,4 +84,35 @@ fn keep_a_deleted_bucket_in_the_catalog_until_its_changes_expire() {
         assert_eq!(count_changes(&mut shard, false), is_retained.then_some(2));
         assert_eq!(has_remaining_rows(&mut shard), is_retained);
     }
+}
+
+#[test]
+fn keep_the_cursor_of_a_deleted_bucket_beside_a_feed_with_a_shorter_retention() {
+    let (mut shard, other_layout) = (Shard::new(), BucketLayout::new(BucketId(8), 1));
+    for (layout, retention_s) in [(LAYOUT, DAY_MS / 1000), (other_layout, 10)] {
+        let feed = Some(FeedSettings { bucket: "photos".into(), retention_s });
+        shard.merge_descriptor(
+            layout,
+            BucketSettings { generation: 1, is_initial: true, feed, ..Default::default() }.into(),
+        );
+    }
+    let cursor = read_page(&mut shard, CommitStamp::default(), true).unwrap().end;
+    shard.run_ticks(1);
+    shard.execute_request(build_state_change(1, BucketState::Deleted)).unwrap();
+    let final_cursor = read_page(&mut shard, cursor, false).unwrap().end;
+    for duration_ms in [0, DAY_MS / 2] {
+        let put = move_write(build_put("key", shard.generate_uuid(), &[]), other_layout, "key");
+        get_version(shard.execute_request(put));
+        shard.advance_time(duration_ms);
+        shard.run_ticks(60);
+        for start in [cursor, final_cursor] {
+            assert!(read_page(&mut shard, start, false).is_some_and(|page| page.is_finished));
+        }
+        shard.change_leader();
+        shard.run_ticks(1);
+    }
+    shard.advance_time(DAY_MS);
+    shard.run_ticks(2);
+    assert_eq!(read_page(&mut shard, cursor, false), None);
+    assert!(read_page(&mut shard, cursor, true).is_some_and(|page| page.is_finished));
 }

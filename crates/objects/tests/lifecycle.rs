@@ -22,7 +22,12 @@ fn start_shard(versioning: bool, lifecycle_rules: Vec<LifecycleRule>) -> Shard {
     let mut shard = Shard::new();
     submit_settings(
         &mut shard,
-        BucketSettings { generation: 1, versioning, lifecycle_rules, ..Default::default() },
+        BucketSettings {
+            generation: 1,
+            versioning,
+            lifecycle_rules: lifecycle_rules.into(),
+            ..Default::default()
+        },
     );
     shard.run_ticks(1);
     shard
@@ -163,7 +168,7 @@ fn expire_nothing_after_the_rule_is_paused_during_the_step() {
     let mut shard = start_shard(false, vec![rule.clone()]);
     shard.put_object("key", &[]);
     read_next_step(&mut shard, 11_000);
-    let lifecycle_rules = vec![LifecycleRule { is_paused: true, ..rule }];
+    let lifecycle_rules = vec![LifecycleRule { is_paused: true, ..rule }].into();
     submit_settings(&mut shard, BucketSettings { generation: 2, lifecycle_rules, ..Default::default() });
     shard.run_ticks(30);
     assert!(shard.get_record("key").is_some());
@@ -316,7 +321,7 @@ fn known_issue_date_a_record_by_the_wrong_one_of_two_clocks_if_its_request_id_ag
 fn expire_nothing_early_if_the_first_rule_was_set_between_two_clocks() {
     let mut shard = start_shard(false, Vec::new());
     shard.median_clock.latest_ms += 60_000;
-    let lifecycle_rules = vec![build_rule("", Some(100), None)];
+    let lifecycle_rules = vec![build_rule("", Some(100), None)].into();
     submit_settings(&mut shard, BucketSettings { generation: 2, lifecycle_rules, ..Default::default() });
     shard.run_until_idle();
     put_between_two_clocks(&mut shard, 60_000, 0);

@@ -14,7 +14,8 @@ fn submit_rules(
     generation: u64,
     lifecycle_rules: Vec<LifecycleRule>,
 ) {
-    let settings = BucketSettings { generation, lifecycle_rules, ..Default::default() };
+    let settings =
+        BucketSettings { generation, lifecycle_rules: lifecycle_rules.into(), ..Default::default() };
     let command = BucketCommand::MergeDescriptor(settings.into());
     shard.submit_request(
         BucketRequest { position: shard.descriptor.range.start.clone(), layout, command }.into(),
@@ -41,6 +42,9 @@ fn divide_the_lifecycle_progress_of_many_buckets_at_a_split_and_at_its_removal()
             1,
             vec![LifecycleRule { expire_after_s: Some(60), ..Default::default() }],
         );
+        // A bucket without rows has no progress.
+        let put = move_write(build_put("key", shard.generate_uuid(), &[]), layout, "key");
+        shard.submit_request(put);
     }
     shard.run_ticks(2);
     let start = Position::new(0, BucketId(0), &[b'k'; 1000]);

@@ -271,3 +271,61 @@ fn scan_no_reappeared_record_of_a_deleted_bucket() {
         );
     }
 }
+
+/// Returns a shard whose bucket has versioning, and is deleted and archived.
+fn start_with_archived_bucket(changes_leader: bool) -> Shard {
+    let mut shard = Shard::new();
+    shard.merge_descriptor(
+        LAYOUT,
+        BucketSettings { generation: 1, versioning: true, ..Default::default() }.into(),
+    );
+    shard.merge_descriptor(LAYOUT, BucketStatus { attempt: 2, state: Deleted }.into());
+    if changes_leader {
+        shard.change_leader();
+    }
+    shard.run_ticks(2);
+    shard.merge_descriptor(LAYOUT, BucketStatus { attempt: 3, state: Open }.into());
+    assert_eq!(try_put(&mut shard), Err(Rejection::BucketDeleted));
+    shard
+}
+
+#[test]
+fn reopen_an_archived_bucket_with_its_settings_also_in_the_child_of_a_split() {
+    for (changes_leader, splits) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut shard = start_with_archived_bucket(changes_leader);
+        if splits {
+            shard.become_child(LAYOUT.locate_key("key"));
+            assert_eq!(try_put(&mut shard), Err(Rejection::BucketDeleted));
+        }
+        let position = shard.descriptor.range.start.clone();
+        let mut request = Reconciliation { position, ..build_reconciliation_with_bucket(0, 1) };
+        request.page.is_provisional = true;
+        shard.operations.clear();
+        reconcile_shard(&mut shard, request.clone());
+        assert!(
+            format!("{:?}", shard.operations).contains("deleted_ids: [BucketId(7)]"),
+            "{:?}",
+            shard.operations
+        );
+        assert_eq!(try_put(&mut shard), Err(Rejection::BucketFenced));
+        request.page.is_provisional = false;
+        reconcile_shard(&mut shard, request);
+        for version_count in 0..2 {
+            shard.put_object("key", &[]);
+            assert_eq!(shard.list_rows(zonemeta_objects::rows::VERSION_FAMILY).len(), version_count);
+            shard.change_leader();
+            shard.run_ticks(2);
+        }
+    }
+}
+
+#[test]
+fn reopen_an_archived_bucket_that_only_the_second_recovery_has() {
+    let mut shard = start_with_archived_bucket(false);
+    reconcile_shard(&mut shard, build_reconciliation(0, 1));
+    shard.change_leader();
+    assert_eq!(try_put(&mut shard), Err(Rejection::BucketDeleted));
+    reconcile_shard(&mut shard, build_reconciliation_with_bucket(0, 2));
+    (0..2).for_each(|_| _ = shard.put_object("key", &[]));
+    assert_eq!(shard.list_rows(zonemeta_objects::rows::VERSION_FAMILY).len(), 1);
+}

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BucketLayout, BucketSettings, ERA_SHIFT, Position, Timestamp};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum BucketState {
     /// Writes are rejected, reads are served.
     Fenced,
@@ -19,7 +19,7 @@ pub enum BucketState {
 }
 
 /// The state that a deletion attempt has set. Ordered by precedence.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BucketStatus {
     /// See [`crate::BucketInfo::deletion_attempt`].
     pub attempt: u64,
@@ -45,7 +45,7 @@ impl BucketStatus {
 
 /// The default is an open bucket with the settings that its writes carry, and no shard stores that. Requires the tagged
 /// encoding.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default)]
 pub struct BucketDescriptor {
     pub status: BucketStatus,
@@ -54,7 +54,8 @@ pub struct BucketDescriptor {
     pub settings: BucketSettings,
     /// Each shard sets its own when it turns the change feed on.
     pub feed_start: crate::FeedStart,
-    /// Above the stamp of every change in the shard. Each shard sets its own when it deletes a bucket that has a feed.
+    /// Above the stamp of every change in the shard. Each shard sets its own to the time at which it deletes a bucket that
+    /// has a feed. Release 0.4.0 sets it to that of the last change.
     #[serde(with = "crate::codec::tagged_only", skip_serializing_if = "Option::is_none")]
     pub feed_end: Option<crate::CommitStamp>,
     /// Of the bucket's layout. Each shard sets it with the first quota, and it is 0 until then.

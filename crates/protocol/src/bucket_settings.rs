@@ -9,10 +9,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_CHANGE_RETENTION_S, validate_integer, validate_range};
-use crate::{CONTROLLER_COUNTS_PER_ERA, Error, LifecycleRule, LifecycleRules};
+use crate::{CONTROLLER_COUNTS_PER_ERA, Error, LifecycleRule, LifecycleRules, SharedRules};
 
 /// Requires the tagged encoding.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default)]
 pub struct BucketSettings {
     /// The catalog version at which their update began; 0 for the settings of the bucket's creation.
@@ -23,7 +23,7 @@ pub struct BucketSettings {
     pub feed: Option<FeedSettings>,
     /// Whether the update is part of the bucket's creation. No shard accepts a write before it has these settings.
     pub is_initial: bool,
-    pub lifecycle_rules: Vec<LifecycleRule>,
+    pub lifecycle_rules: SharedRules,
     /// [`crate::BucketInfo::version_base`] once the bucket has had a rule, because no client signs an expiry.
     pub version_base: u64,
     /// `None` without a limit.
@@ -31,7 +31,7 @@ pub struct BucketSettings {
 }
 
 /// Limits on a bucket's usage. `None` is no limit. Requires the tagged encoding.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct Quota {
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -42,7 +42,7 @@ pub struct Quota {
 
 crate::codec::require_json_object!(Quota, Serialize);
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default)]
 pub struct FeedSettings {
     /// The bucket's name. Each change stores it, because changes can outlive the catalog's entry.
@@ -135,7 +135,9 @@ impl BucketSettings {
         Ok(BucketSettings {
             versioning: versioning.unwrap_or(self.versioning),
             feed,
-            lifecycle_rules: lifecycle_rules.as_ref().map_or(&self.lifecycle_rules, |rules| &rules.0).clone(),
+            lifecycle_rules: lifecycle_rules
+                .as_ref()
+                .map_or_else(|| self.lifecycle_rules.clone(), |rules| rules.0.clone().into()),
             quota: update.compute_quota(self.quota).or(self.quota).filter(|quota| *quota != Quota::default()),
             ..*self
         })
@@ -149,7 +151,8 @@ impl BucketSettings {
     /// For a recovery of the controller, which may have lost the removal of a rule. The `generation` stays, so that a later
     /// update that only a shard has still replaces these settings.
     pub fn pause_rules(&mut self) {
-        self.lifecycle_rules.iter_mut().for_each(|rule| rule.is_paused = true);
+        let rules = self.lifecycle_rules.iter();
+        self.lifecycle_rules = rules.map(|rule| LifecycleRule { is_paused: true, ..rule.clone() }).collect();
     }
 
     /// Keeps the higher `generation`. Versioning stays on even if that lacks it, as one from a recovered controller can:
@@ -158,9 +161,11 @@ impl BucketSettings {
         let versioning = self.versioning || other.versioning;
         if other.generation > self.generation {
             self.clone_from(other);
-        } else if other.generation == self.generation {
-            let pairs = self.lifecycle_rules.iter_mut().zip(&other.lifecycle_rules);
+        } else if other.generation == self.generation && other.lifecycle_rules != self.lifecycle_rules {
+            let mut rules = self.lifecycle_rules.to_vec();
+            let pairs = rules.iter_mut().zip(&other.lifecycle_rules);
             pairs.for_each(|(rule, other_rule)| rule.is_paused |= other_rule.is_paused);
+            self.lifecycle_rules = rules.into();
         }
         self.versioning = versioning;
     }

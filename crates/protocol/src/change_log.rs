@@ -24,7 +24,7 @@ pub const UNNAMED_BUCKET: &str = "*";
 const NANOSECONDS_PER_MS: u64 = 1_000_000;
 
 /// Nanoseconds since the Unix epoch on a shard's replicated clock. No two changes in one log have the same stamp.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CommitStamp(pub u64);
 
 impl CommitStamp {
@@ -48,7 +48,7 @@ impl CommitStamp {
 }
 
 /// Since when a shard has recorded all changes of a bucket.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FeedStart {
     pub stamp: CommitStamp,
     /// Whether the bucket had no earlier write.

@@ -1,19 +1,22 @@
 //! The rules by which a bucket's versions and uploads expire.
 
-use serde::{Deserialize, Deserializer, Serialize};
+use std::ops::Deref;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::limits::{
     MAX_KEY_BYTES, MAX_LIFECYCLE_AGE_S, MAX_LIFECYCLE_ID_BYTES, MAX_LIFECYCLE_RULE_COUNT,
     MAX_LIFECYCLE_TEXT_BYTES, validate_range,
 };
 use crate::position::has_prefix;
-use crate::{Error, codec};
+use crate::{Error, Interner, codec};
 
 /// Bounds a rule without its ID and prefix, in memory and in the tagged encoding.
 const RULE_OVERHEAD_BYTES: usize = 136;
 
 /// Of several rules that cover a key, the shortest age applies. Requires the tagged encoding.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct LifecycleRule {
     /// A label for people. It has no effect.
@@ -114,5 +117,57 @@ impl<'de> Deserialize<'de> for LifecycleRules {
 impl From<Vec<LifecycleRule>> for LifecycleRules {
     fn from(rules: Vec<LifecycleRule>) -> LifecycleRules {
         LifecycleRules(rules)
+    }
+}
+
+static RULE_LISTS: Interner<Box<[LifecycleRule]>> = Interner::new();
+
+/// The rules of a bucket, encoded as a sequence. The catalog, the caches and the shards of a process share one copy.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SharedRules(Option<Arc<Box<[LifecycleRule]>>>);
+
+impl SharedRules {
+    pub const EMPTY: SharedRules = SharedRules(None);
+}
+
+impl Deref for SharedRules {
+    type Target = [LifecycleRule];
+
+    #[inline]
+    fn deref(&self) -> &[LifecycleRule] {
+        self.0.as_ref().map_or(&[], |rules| rules)
+    }
+}
+
+impl<'a> IntoIterator for &'a SharedRules {
+    type Item = &'a LifecycleRule;
+    type IntoIter = std::slice::Iter<'a, LifecycleRule>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.iter()
+    }
+}
+
+impl From<Vec<LifecycleRule>> for SharedRules {
+    fn from(rules: Vec<LifecycleRule>) -> SharedRules {
+        SharedRules((!rules.is_empty()).then(|| RULE_LISTS.intern_value(rules.into())))
+    }
+}
+
+impl FromIterator<LifecycleRule> for SharedRules {
+    fn from_iter<I: IntoIterator<Item = LifecycleRule>>(rules: I) -> SharedRules {
+        Vec::from_iter(rules).into()
+    }
+}
+
+impl Serialize for SharedRules {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self[..].serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for SharedRules {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<SharedRules, D::Error> {
+        Vec::deserialize(deserializer).map(SharedRules::from)
     }
 }

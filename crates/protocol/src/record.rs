@@ -62,7 +62,7 @@ impl<'de> Deserialize<'de> for HexBytes {
 }
 
 /// Milliseconds since the Unix epoch: RFC 3339 in JSON, an integer in the binary encoding.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Timestamp(pub u64);
 
 impl fmt::Display for Timestamp {

@@ -79,7 +79,7 @@ pub(super) fn summarize_bucket(entry: CatalogEntry) -> Option<BucketSummary> {
         version_floor: info.version_base,
         created_at: info.created_at,
         change_retention_s,
-        lifecycle_rules: entry.updates.published.lifecycle_rules,
+        lifecycle_rules: entry.updates.published.lifecycle_rules.to_vec(),
         quota: entry.updates.published.quota,
         is_versioning_added: entry.updates.is_versioning_added,
     })

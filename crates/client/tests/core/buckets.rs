@@ -347,7 +347,7 @@ fn end_a_page_of_buckets_with_a_token_only_if_another_bucket_follows() {
 fn end_a_page_of_buckets_at_its_size_limit() {
     let mut entry = build_entry(&[], Some(1));
     let rule = LifecycleRule { prefix: "p".repeat(80), expire_after_s: Some(60), ..Default::default() };
-    entry.updates.published.lifecycle_rules = vec![rule; 100];
+    entry.updates.published.lifecycle_rules = vec![rule; 100].into();
     let entries = (0..200).map(|index| CatalogEntry { name: format!("bucket-{index:03}"), ..entry.clone() });
     let mut harness = Harness::new();
     harness.submit(Operation::ListBucketPage(ListBucketPage::default()));

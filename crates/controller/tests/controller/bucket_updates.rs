@@ -183,8 +183,8 @@ fn pause_published_and_pending_rules_at_a_recovery() {
     let begun = controller.fetch_entry(build_begin(NAME, bucket_id, published.generation, true));
     let mut pending = begun.updates.pending.unwrap();
     recover_controller(&mut controller, RecoveryEpoch(3));
-    for rule in published.lifecycle_rules.iter_mut().chain(&mut pending.lifecycle_rules) {
-        rule.is_paused = true;
+    for rules in [&mut published.lifecycle_rules, &mut pending.lifecycle_rules] {
+        *rules = rules.iter().map(|rule| LifecycleRule { is_paused: true, ..rule.clone() }).collect();
     }
     assert_eq!(
         read_entry(&mut controller).updates,

@@ -44,6 +44,70 @@ fn refuse_only_new_names_beyond_the_memory_of_the_catalog() {
 }
 
 #[test]
+fn count_settings_and_stripes_toward_the_memory_of_the_catalog() {
+    let rule = LifecycleRule { prefix: "p".repeat(80), expire_after_s: Some(60), ..Default::default() };
+    let build_creation = |name: &str, stripe_count, rule_count| CreateBucket {
+        name: name.to_owned(),
+        stripe_count,
+        creation_token: 1,
+        options: BucketOptions {
+            lifecycle_rules: vec![rule.clone(); rule_count].into(),
+            ..Default::default()
+        },
+    };
+    let mut controller = Controller::new(3);
+    controller.machine.limit_catalog_memory(64 << 10, &zonemeta_memory::MemoryAccount::with_limit(0));
+    let plain_id = controller.create_bucket("plain", 1);
+    let entry = controller.fetch_entry(build_creation("first", 1, 100));
+    let (bucket_id, mut settings) = (entry.current.unwrap().layout.bucket_id, entry.updates.pending.unwrap());
+    let build_update = |name: &str, bucket_id, last_generation, rule_count| {
+        let update = BucketUpdate {
+            lifecycle_rules: Some(vec![rule.clone(); rule_count].into()),
+            ..Default::default()
+        };
+        BeginBucketUpdate { name: name.to_owned(), bucket_id, last_generation, update }
+    };
+    let refused_requests = [
+        build_creation("second", 1, 100),
+        build_creation("second", 1024, 1),
+        build_update("plain", plain_id, 0, 100),
+    ];
+    for request in refused_requests {
+        let result = controller.execute_request(request);
+        assert!(
+            matches!(&result, Err(Rejection::InvalidArgument(message)) if message.contains("raise memory_mib")),
+            "{result:?}"
+        );
+    }
+
+    // A lower limit still admits the replacement and the removal of rules.
+    controller.machine.limit_catalog_memory(16 << 10, &zonemeta_memory::MemoryAccount::with_limit(0));
+    for rule_count in [100, 0] {
+        controller.fetch_entry(FinishBucketUpdate {
+            name: "first".into(),
+            bucket_id,
+            settings: settings.clone(),
+        });
+        let entry = controller.fetch_entry(build_update("first", bucket_id, settings.generation, rule_count));
+        settings = entry.updates.pending.unwrap();
+    }
+    controller.fetch_entry(FinishBucketUpdate { name: "first".into(), bucket_id, settings });
+    let entry = controller.fetch_entry(build_creation("second", 16, 10));
+    assert_eq!(entry.current.unwrap().layout.bucket_id.0, bucket_id.0 + 1);
+}
+
+#[test]
+fn check_over_a_hundred_small_deleted_buckets_for_a_purge_in_each_tick() {
+    let mut controller = Controller::new(3);
+    for name in (0..300).map(|index| format!("job-{index}")) {
+        let bucket_id = controller.create_bucket(&name, 1);
+        controller.run_deletion(&name, bucket_id, true);
+    }
+    let is_purge = |operation: &&Operation| matches!(operation, Operation::PurgeBucket { .. });
+    assert_eq!(controller.run_ticks(2).iter().filter(is_purge).count(), 128);
+}
+
+#[test]
 fn rule_11_never_reuses_a_bucket_id() {
     let mut controller = Controller::new(3);
     let first_id = controller.create_bucket("photos", 1);

@@ -16,7 +16,11 @@ const PAUSE: Duration = Duration::from_secs(20);
 /// Returns a position in a bucket with a feed and `lifecycle_rules`.
 fn turn_on_feed(cluster: &mut Cluster, lifecycle_rules: Vec<LifecycleRule>) -> Position {
     let feed = Some(FeedSettings { bucket: "photos".into(), retention_s: 3600 });
-    cluster.set_bucket_settings(BucketSettings { feed, lifecycle_rules, ..Default::default() })
+    cluster.set_bucket_settings(BucketSettings {
+        feed,
+        lifecycle_rules: lifecycle_rules.into(),
+        ..Default::default()
+    })
 }
 
 fn get_true_time_ms(cluster: &Cluster) -> u64 {

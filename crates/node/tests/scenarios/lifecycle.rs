@@ -9,7 +9,7 @@ const EXPIRY_AGE_S: u32 = 10;
 /// Returns a position that the rule covers.
 fn set_expiry_rule(cluster: &mut Cluster) -> Position {
     let rule = LifecycleRule { expire_after_s: Some(EXPIRY_AGE_S.into()), ..Default::default() };
-    cluster.set_bucket_settings(BucketSettings { lifecycle_rules: vec![rule], ..Default::default() })
+    cluster.set_bucket_settings(BucketSettings { lifecycle_rules: vec![rule].into(), ..Default::default() })
 }
 
 fn put_record(cluster: &mut Cluster, position: &Position) {

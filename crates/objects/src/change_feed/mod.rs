@@ -17,6 +17,7 @@ use zonemeta_protocol::{
 use zonemeta_replication::row_keys::{CHANGE_LOG_SUFFIX, encode_shard_key};
 
 pub use self::trimming::ChangeLogBudget;
+pub(crate) use self::trimming::compute_expiry_age_ms;
 use crate::machine::ObjectMachine;
 use crate::rows::{BUCKET_FAMILY, RowKey, encode_position_key};
 
@@ -90,7 +91,7 @@ impl ObjectMachine {
 
     /// Returns a stamp above every change of the bucket that the shard or an ancestor has logged for its feed.
     fn compute_bucket_log_end(&self, bucket_id: BucketId) -> CommitStamp {
-        self.buckets.get_log_end(bucket_id).max(self.log_tail.initial_end)
+        self.buckets.stored.get_feed_stamps(bucket_id).log_end.max(self.log_tail.initial_end)
     }
 
     fn write_log_state(&mut self) {
@@ -108,7 +109,7 @@ impl ObjectMachine {
         if end == CommitStamp::default() && self.buckets.log_state == LogState::default() {
             return;
         }
-        self.pin_retention();
+        self.pin_retention(end);
         let parent = ParentLog { shard_start: self.range.start.clone(), end, era: self.get_log_era() };
         self.write_log_state_row(
             child_start,

@@ -162,9 +162,12 @@ impl ObjectMachine {
             }
             return Ok(CommitStamp::default());
         };
+        if let Some(end) = self.buckets.archive.find_feed_end(bucket_id) {
+            return skip_gap(request, end, ChangeGap::Removed(end)).map(|()| end);
+        }
         let descriptor = self.buckets.find_descriptor(bucket_id).ok_or(ChangeGap::Disabled)?;
         let retention_s = descriptor.settings.feed.as_ref().ok_or(ChangeGap::Disabled)?.retention_s;
-        let feed_start = descriptor.feed_start;
+        let feed_start = self.buckets.stored.get_feed_stamps(bucket_id).start;
         if feed_start.is_creation {
             request.start = request.start.max(feed_start.stamp);
         }

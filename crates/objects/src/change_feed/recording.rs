@@ -63,14 +63,15 @@ impl ObjectMachine {
         }
         let tail = &mut self.log_tail;
         tail.end = stamp.get_successor();
-        let feed = has_feed
-            .then(|| self.buckets.set_log_end(bucket_id, tail.end))
-            .and_then(|stored| stored.settings.feed.as_ref());
+        let feed = has_feed.then(|| {
+            self.buckets.stored.set_log_end(bucket_id, tail.end);
+            self.buckets.find_descriptor(bucket_id)?.settings.feed.as_ref()
+        });
         tail.record_buffer.clear();
         pack_record(&summary.stamp, summary.content, &mut tail.record_buffer);
         tail.open_row.append_change(LoggedChange {
             stamp,
-            bucket: feed.map_or(UNNAMED_BUCKET, |feed| &feed.bucket),
+            bucket: feed.flatten().map_or(UNNAMED_BUCKET, |feed| &feed.bucket),
             position: &evaluation.position.0,
             change_type: summary.change_type,
             is_latest: summary.is_latest,
@@ -148,7 +149,6 @@ impl ObjectMachine {
     /// Call before `merged` replaces `previous`, in the same proposal.
     pub(crate) fn record_descriptor_change(
         &mut self,
-        bucket_id: BucketId,
         previous: &BucketDescriptor,
         merged: &mut BucketDescriptor,
     ) {
@@ -163,8 +163,10 @@ impl ObjectMachine {
                 self.write_log_state();
             }
             (Some(_), Some(_)) if merged.status.state == BucketState::Deleted => {
-                merged.feed_end = Some(self.compute_bucket_log_end(bucket_id));
-                self.pin_retention();
+                // A cursor can be later than the bucket's last change in this shard.
+                let end = self.commit_clock.assign_stamp().get_successor();
+                merged.feed_end = Some(end);
+                self.pin_retention(end);
             }
             _ => {}
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use zonemeta_protocol::{BucketId, BucketState, CommitStamp, DiskFullness, Feature, ShardId, Timestamp};
+use zonemeta_protocol::{BucketId, CommitStamp, DiskFullness, Feature, ShardId, Timestamp};
 use zonemeta_replication::MachineContext;
 use zonemeta_replication::row_keys::{SHARD_FAMILY, encode_shard_key};
 use zonemeta_storage::Engine;
@@ -74,7 +74,7 @@ fn estimate_log_bytes(engine: &dyn Engine, shard_id: ShardId, start: CommitStamp
 }
 
 /// Returns the age from which a change is no longer served.
-pub(super) fn compute_expiry_age_ms(retention_s: u64) -> u64 {
+pub(crate) fn compute_expiry_age_ms(retention_s: u64) -> u64 {
     let retention_ms = retention_s.saturating_mul(1000);
     retention_ms.saturating_add((retention_ms / 2).min(MAX_EXPIRY_DELAY_MS))
 }
@@ -90,10 +90,16 @@ impl ObjectMachine {
         now.min(CommitStamp::from_time(Timestamp(self.clock.time.get_wall_ms()))).subtract_ms(age_ms)
     }
 
+    /// Returns the time by which the feeds of deleted buckets expire.
+    pub(crate) fn get_feed_time_ms(&self) -> u64 {
+        self.commit_clock.get_reading().to_time().0.min(self.clock.time.get_wall_ms())
+    }
+
     /// Whether the feed of a deleted bucket may still serve a change.
     pub(crate) fn has_retained_changes(&self, bucket_id: BucketId) -> bool {
         let Some(descriptor) = self.buckets.find_descriptor(bucket_id) else { return false };
-        descriptor.settings.feed.as_ref().zip(descriptor.feed_end).is_some_and(|(feed, end)| {
+        let feed_end = self.buckets.stored.get_feed_stamps(bucket_id).end;
+        descriptor.settings.feed.as_ref().zip(feed_end).is_some_and(|(feed, end)| {
             let age_ms = compute_expiry_age_ms(feed.retention_s);
             end > self.subtract_age(self.commit_clock.get_reading(), age_ms).max(self.buckets.log_state.start)
         })
@@ -103,19 +109,13 @@ impl ObjectMachine {
     pub(super) fn compute_log_retention_s(&self) -> u64 {
         let state = &self.buckets.log_state;
         let inherited_s = if state.start < state.inherited_end { state.inherited_retention_s } else { 0 };
-        let retentions = self.buckets.iter_descriptors(BucketId(0)).filter_map(|(bucket_id, descriptor)| {
-            let retention_s = descriptor.settings.feed.as_ref()?.retention_s;
-            let is_deleted = descriptor.status.state == BucketState::Deleted
-                || self.buckets.reconciled.value.is_dead(bucket_id);
-            (!is_deleted).then_some(retention_s)
-        });
-        retentions.fold(inherited_s, u64::max)
+        self.buckets.get_max_retention_s().max(inherited_s)
     }
 
-    /// Keeps the current retention for the entries so far. Call before a bucket leaves the shard.
-    pub(super) fn pin_retention(&mut self) {
+    /// Keeps the current retention for the entries and the cursors below `end`. Call before a bucket leaves the shard.
+    pub(super) fn pin_retention(&mut self, end: CommitStamp) {
         self.buckets.log_state.inherited_retention_s = self.compute_log_retention_s();
-        self.buckets.log_state.inherited_end = self.log_tail.end;
+        self.buckets.log_state.inherited_end = self.buckets.log_state.inherited_end.max(end);
         self.write_log_state();
     }
 

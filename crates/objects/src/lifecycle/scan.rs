@@ -7,42 +7,62 @@ use bytes::Bytes;
 use zonemeta_protocol::limits::MAX_PART_COUNT;
 use zonemeta_protocol::{
     BucketId, LifecycleAges, LifecycleRule, PackedRecord, Position, PositionRange, STRIPE_PREFIX_BYTES,
-    codec, encode_key,
+    SharedRules, codec, encode_key,
 };
-use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageResult};
+use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageError, StorageResult};
 
 use super::early_dates::EarlyDates;
 use crate::object_scan::split_bound;
-use crate::record_row::RecordRow;
+use crate::record_row::{RecordRow, replace_relocated_bytes};
 use crate::related_rows::{RelatedRows, read_preceding_version};
-use crate::rows::{RECORD_FAMILY, UPLOAD_FAMILY, UploadRow, VERSION_FAMILY, encode_position_key};
+use crate::rows::{
+    RECORD_FAMILY, UPLOAD_FAMILY, UploadRow, VERSION_FAMILY, encode_position_key, encode_upload_key,
+};
 use crate::upload_reads::read_parts;
 
-const MAX_STEP_ROW_COUNT: u64 = 2048;
+pub(super) const FAMILIES: [u8; 3] = [RECORD_FAMILY, VERSION_FAMILY, UPLOAD_FAMILY];
+pub(super) const MAX_STEP_ROW_COUNT: u64 = 2048;
 const MAX_STEP_EXPIRY_BYTES: usize = 256 << 10;
 /// A larger row counts as several.
 const ROW_COST_BYTES: usize = 512;
 /// What a seek or a lookup costs, in rows.
-const SEEK_ROW_COUNT: u64 = 4;
+pub(super) const SEEK_ROW_COUNT: u64 = 4;
 /// What a scan costs that ends at the engine's limit on deleted rows.
-const INCOMPLETE_SCAN_ROW_COUNT: u64 = 256;
+pub(super) const INCOMPLETE_SCAN_ROW_COUNT: u64 = 256;
 const MAX_CHUNK_BYTES: usize = 32 << 10;
 
 pub(super) enum DueRow {
     Record(Bytes),
-    /// Has the history row, and the row that inherits its fingerprints.
-    Noncurrent(Box<RelatedRows>),
-    /// The same for a delete marker that is the only version, once the earlier entries of its key have expired.
+    /// Has the history row as the expiry of its successor leaves it, the row that inherits its fingerprints, and the
+    /// [`KeyHistory::cursor`] above it.
+    Noncurrent(Box<RelatedRows>, Vec<u8>),
+    /// Has a delete marker that is the only version, once the earlier entries of its key have expired.
     LoneMarker(Box<RelatedRows>),
     /// Has the upload and its parts.
     Upload(Box<RelatedRows>),
 }
 
+impl DueRow {
+    /// Returns the row key from which a scan of the key at `position` finds this row again.
+    pub fn build_rescan_start(&self, position: &Position) -> Vec<u8> {
+        match self {
+            DueRow::Record(_) => encode_position_key(RECORD_FAMILY, position).to_vec(),
+            DueRow::Noncurrent(_, cursor) => cursor.clone(),
+            DueRow::LoneMarker(_) => encode_position_key(VERSION_FAMILY, position).to_vec(),
+            DueRow::Upload(related) => {
+                encode_upload_key(position, related.upload.as_ref().map_or(0, |upload| upload.upload_id))
+                    .to_vec()
+            }
+        }
+    }
+}
+
+/// One bucket's part of a step.
 pub(super) struct StepRequest {
     pub bucket_id: BucketId,
     pub slots: Vec<u16>,
     pub shard_range: PositionRange,
-    pub rules: Vec<LifecycleRule>,
+    pub rules: SharedRules,
     pub cursor: Bytes,
     pub now_ms: u64,
     pub early_dates: EarlyDates,
@@ -57,13 +77,26 @@ pub(crate) struct StepResult {
     pub(super) row_count: u64,
     /// `None` at the end of the pass.
     pub(super) cursor: Option<Vec<u8>>,
+    /// Whether the shard has no row of the bucket, under any prefix.
+    pub(super) is_bucket_empty: bool,
 }
 
 impl StepResult {
+    pub(super) const EMPTY: StepResult = StepResult {
+        due_rows: Vec::new(),
+        due_ms: u64::MAX,
+        row_count: 0,
+        cursor: None,
+        is_bucket_empty: false,
+    };
+
     /// Returns a result that repeats the step.
-    pub(super) fn from_failure(request: &StepRequest) -> StepResult {
-        let cursor = Some(request.cursor.to_vec());
-        StepResult { due_rows: Vec::new(), due_ms: u64::MAX, row_count: 4 * MAX_STEP_ROW_COUNT, cursor }
+    fn from_failure(request: &StepRequest) -> StepResult {
+        StepResult {
+            row_count: 4 * MAX_STEP_ROW_COUNT,
+            cursor: Some(request.cursor.to_vec()),
+            ..StepResult::EMPTY
+        }
     }
 }
 
@@ -82,6 +115,8 @@ struct KeyHistory {
     marker: Option<(Bytes, u64)>,
     /// The last kept noncurrent row, or the key's start. A step that resumes here knows the successor of every later row.
     cursor: Vec<u8>,
+    /// The value of the next row, if the expiry of the previous one changes it.
+    rewritten_value: Option<Bytes>,
 }
 
 /// Rows with their keys, and the key at which the next chunk starts.
@@ -92,20 +127,43 @@ struct Step<'a> {
     request: &'a StepRequest,
     result: StepResult,
     due_bytes: usize,
+    /// Of the step's earlier buckets.
+    earlier_row_count: u64,
+    earlier_expiry_count: usize,
 }
 
-pub(super) fn read_step(reader: &dyn RowReader, request: &StepRequest) -> StorageResult<StepResult> {
-    let result = StepResult { due_rows: Vec::new(), due_ms: u64::MAX, row_count: 0, cursor: None };
-    let mut step = Step { reader, request, result, due_bytes: 0 };
-    for (start, end) in request.iter_row_ranges() {
-        step.result.cursor = match start[0] {
-            _ if step.is_full() => Some(start),
-            RECORD_FAMILY => step.scan_records(&start, &end)?,
-            VERSION_FAMILY => step.scan_history(&start, &end)?,
-            _ => step.scan_uploads(&start, &end)?,
-        };
-        if step.result.cursor.is_some() {
+/// Returns the results of the first `requests`, which share the limits of one step.
+pub(super) fn read_step(reader: &dyn RowReader, requests: &[StepRequest]) -> StorageResult<Vec<StepResult>> {
+    let (mut results, mut step) = (Vec::new(), Step::new(reader, &requests[0]));
+    for request in requests {
+        step.request = request;
+        match step.scan_bucket() {
+            // The bucket's step is repeated until the block is repaired.
+            Err(StorageError::DamagedRows(_)) => step.result = StepResult::from_failure(request),
+            result => result?,
+        }
+        step.earlier_row_count += step.result.row_count;
+        step.earlier_expiry_count += step.result.due_rows.len();
+        results.push(std::mem::replace(&mut step.result, StepResult::EMPTY));
+        if step.is_full() {
             break;
+        }
+    }
+    Ok(results)
+}
+
+/// Finds the due rows of the key at `position`, from each of the row keys `starts` to the key's end in that family.
+pub(super) fn read_key_rows(
+    reader: &dyn RowReader,
+    request: &StepRequest,
+    position: &Position,
+    starts: &[Vec<u8>],
+) -> StorageResult<StepResult> {
+    let mut step = Step::new(reader, request);
+    for start in starts {
+        match step.scan_range(start, &[&start[..1], &position.0, &[1]].concat()) {
+            Err(StorageError::DamagedRows(_)) => return Ok(StepResult::from_failure(request)),
+            result => _ = result?,
         }
     }
     Ok(step.result)
@@ -128,21 +186,14 @@ impl StepRequest {
         prefixes
     }
 
-    /// Iterates over the start and end keys that the pass has still to visit, in order.
-    fn iter_row_ranges(&self) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
-        let families = [RECORD_FAMILY, VERSION_FAMILY, UPLOAD_FAMILY];
-        families.into_iter().flat_map(move |family| {
-            let prefixes = self.list_prefixes(family);
-            (0..self.slots.len() * prefixes.len()).filter_map(move |index| {
-                let (slot, prefix) = (self.slots[index / prefixes.len()], &prefixes[index % prefixes.len()]);
-                let [start, end] = [&[][..], &[0xFF]]
-                    .map(|suffix| Position::new(slot, self.bucket_id, &[prefix, suffix].concat()));
-                let range = PositionRange { start, end }.intersect(&self.shard_range)?;
-                let [start, end] = [range.start, range.end].map(|bound| encode_position_key(family, &bound));
-                let start = start.as_slice().max(&self.cursor[..]);
-                (*start < *end).then(|| (start.to_vec(), end.to_vec()))
-            })
-        })
+    /// Returns the start and end keys of `prefix` in a stripe, unless the pass has visited them or the shard lacks them.
+    fn find_row_range(&self, family: u8, slot: u16, prefix: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+        let [start, end] =
+            [&[][..], &[0xFF]].map(|suffix| Position::new(slot, self.bucket_id, &[prefix, suffix].concat()));
+        let range = PositionRange { start, end }.intersect(&self.shard_range)?;
+        let [start, end] = [range.start, range.end].map(|bound| encode_position_key(family, &bound));
+        let start = start.as_slice().max(&self.cursor[..]);
+        (*start < *end).then(|| (start.to_vec(), end.to_vec()))
     }
 }
 
@@ -150,10 +201,74 @@ fn get_row_position(row_key: &[u8]) -> Position {
     Position(Bytes::copy_from_slice(split_bound(&row_key[1..]).0))
 }
 
-impl Step<'_> {
+impl<'a> Step<'a> {
+    fn new(reader: &'a dyn RowReader, request: &'a StepRequest) -> Step<'a> {
+        let result = StepResult::EMPTY;
+        Step { reader, request, result, due_bytes: 0, earlier_row_count: 0, earlier_expiry_count: 0 }
+    }
+
+    fn scan_bucket(&mut self) -> StorageResult<()> {
+        let request = self.request;
+        if request.cursor.is_empty() && !self.has_bucket_rows()? {
+            self.result.is_bucket_empty = true;
+            return Ok(());
+        }
+        for family in FAMILIES {
+            let prefixes = request.list_prefixes(family);
+            for &slot in &request.slots {
+                let Some((_, stripe_end)) = request.find_row_range(family, slot, &[]) else { continue };
+                // One seek skips all prefixes below the next row.
+                let mut next_key = Vec::new();
+                for (start, end) in
+                    prefixes.iter().filter_map(|prefix| request.find_row_range(family, slot, prefix))
+                {
+                    if prefixes.len() > 1 && next_key < start && !self.is_full() {
+                        next_key = self.find_next_key(&start, &stripe_end)?;
+                    }
+                    if next_key < end {
+                        self.result.cursor = self.scan_range(&start, &end)?;
+                    }
+                    if self.result.cursor.is_some() {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn has_bucket_rows(&mut self) -> StorageResult<bool> {
+        let request = self.request;
+        for family in FAMILIES {
+            for (start, end) in
+                request.slots.iter().filter_map(|&slot| request.find_row_range(family, slot, &[]))
+            {
+                if self.find_next_key(&start, &end)? < end {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns a key below which `start..end` has no row.
+    fn find_next_key(&mut self, start: &[u8], end: &[u8]) -> StorageResult<Vec<u8>> {
+        Ok(self.visit_rows(start, end, |_, _, _| Ok(false))?.unwrap_or_else(|| end.to_vec()))
+    }
+
+    /// Returns the cursor if the step ends before `end`, here and below.
+    fn scan_range(&mut self, start: &[u8], end: &[u8]) -> StorageResult<Option<Vec<u8>>> {
+        match start[0] {
+            _ if self.is_full() => Ok(Some(start.to_vec())),
+            RECORD_FAMILY => self.scan_records(start, end),
+            VERSION_FAMILY => self.scan_history(start, end),
+            _ => self.scan_uploads(start, end),
+        }
+    }
+
     fn is_full(&self) -> bool {
-        self.result.row_count >= MAX_STEP_ROW_COUNT
-            || self.result.due_rows.len() >= self.request.max_expiry_count
+        self.earlier_row_count + self.result.row_count >= MAX_STEP_ROW_COUNT
+            || self.earlier_expiry_count + self.result.due_rows.len() >= self.request.max_expiry_count
             || self.due_bytes >= MAX_STEP_EXPIRY_BYTES
     }
 
@@ -173,7 +288,7 @@ impl Step<'_> {
     fn add_due_row(&mut self, position: Position, due_ms: u64, row: DueRow) {
         self.due_bytes += match &row {
             DueRow::Record(value) => value.len(),
-            DueRow::Noncurrent(rows) | DueRow::LoneMarker(rows) | DueRow::Upload(rows) => {
+            DueRow::Noncurrent(rows, _) | DueRow::LoneMarker(rows) | DueRow::Upload(rows) => {
                 rows.estimate_size_bytes()
             }
         };
@@ -213,7 +328,6 @@ impl Step<'_> {
         Ok((rows, cursor))
     }
 
-    /// Returns the cursor if the step ends before `end`, here and below.
     fn scan_records(&mut self, start: &[u8], end: &[u8]) -> StorageResult<Option<Vec<u8>>> {
         self.visit_rows(start, end, |step, key, value| {
             if step.is_full() {
@@ -260,7 +374,8 @@ impl Step<'_> {
         let (mut history, mut chunk_start) = (None::<KeyHistory>, start.to_vec());
         loop {
             let (rows, cursor) = self.read_chunk(&chunk_start, end)?;
-            for (key, value) in rows {
+            let mut rows = rows.into_iter().peekable();
+            while let Some((key, value)) = rows.next() {
                 let position = get_row_position(&key);
                 self.finish_key(history.take_if(|history| history.position != position));
                 let history = match &mut history {
@@ -272,7 +387,7 @@ impl Step<'_> {
                     return Ok(Some(history.cursor.clone()));
                 }
                 self.count_row(&key, &value);
-                self.visit_version(history, key, value)?;
+                self.visit_version(history, key, value, rows.peek())?;
             }
             let Some(cursor) = cursor else {
                 self.finish_key(history);
@@ -299,10 +414,18 @@ impl Step<'_> {
             }
         }
         let ages = find_ages(&self.request.rules, &position.0);
-        Ok(KeyHistory { position, ages, successor_ms, marker: None, cursor })
+        Ok(KeyHistory { position, ages, successor_ms, marker: None, cursor, rewritten_value: None })
     }
 
-    fn visit_version(&mut self, history: &mut KeyHistory, key: Vec<u8>, value: Bytes) -> StorageResult<()> {
+    /// `next_row` is the following row of the scan, if that is read already.
+    fn visit_version(
+        &mut self,
+        history: &mut KeyHistory,
+        key: Vec<u8>,
+        value: Bytes,
+        next_row: Option<&(Vec<u8>, Bytes)>,
+    ) -> StorageResult<()> {
+        let value = history.rewritten_value.take().unwrap_or(value);
         let row = RecordRow::decode(&value)?;
         let modified_ms = row.packed.stamp.modified_at.0;
         let Some(successor_ms) = history.successor_ms.replace(modified_ms) else {
@@ -319,15 +442,20 @@ impl Step<'_> {
             return Ok(());
         };
         let mut related = RelatedRows { version: Some(value.clone()), ..RelatedRows::default() };
-        if row.has_relocated_bytes() {
-            related.preceding_version =
-                read_preceding_version(self.reader, &history.position, row.packed.stamp.version)?;
+        let preceding = match next_row {
+            _ if !row.has_relocated_bytes() => None,
+            Some((key, value)) => (*split_bound(&key[1..]).0 == *history.position.0).then(|| value.clone()),
+            None => read_preceding_version(self.reader, &history.position, row.packed.stamp.version)?,
+        };
+        if let Some(preceding) = preceding
+            && let Some(relocated) = row.find_promoted_bytes(&RecordRow::decode(&preceding)?)?
+            && let rewritten = replace_relocated_bytes(&preceding, &relocated)?
+            && rewritten != preceding
+        {
+            (related.preceding_version, history.rewritten_value) = (Some(preceding), Some(rewritten));
         }
-        if related.preceding_version.is_some() {
-            // The deletion changes the next row, so the next step must read it again.
-            self.due_bytes = MAX_STEP_EXPIRY_BYTES;
-        }
-        self.add_due_row(history.position.clone(), due_ms, DueRow::Noncurrent(Box::new(related)));
+        let row = DueRow::Noncurrent(Box::new(related), history.cursor.clone());
+        self.add_due_row(history.position.clone(), due_ms, row);
         Ok(())
     }
 

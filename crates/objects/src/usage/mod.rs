@@ -24,6 +24,7 @@ use self::counting::RowCount;
 pub(crate) use self::scan::{StripeSums, sum_rows};
 use crate::key_change::{KeyChange, NewVersion};
 use crate::machine::ObjectMachine;
+use crate::memory::estimate_tree_bytes;
 use crate::pipeline::Sequenced;
 use crate::rows::{BUCKET_FAMILY, RowKey};
 use crate::write::Evaluation;
@@ -99,6 +100,10 @@ impl UsageTable {
             self.count = Some(RowCount::resume(codec::decode::<codec::Tagged<_>>(value)?.0, range));
         }
         Ok(true)
+    }
+
+    pub fn estimate_size_bytes(&self) -> usize {
+        estimate_tree_bytes(&self.stripes)
     }
 
     #[inline]

@@ -203,7 +203,11 @@ impl Shard {
     }
 
     pub fn prepare_split(&mut self, start: &Position) {
-        assert!(self.call_machine(|machine, context| machine.prepare_split(context, start)));
+        // The machine may have to load the rows of a deleted bucket first.
+        if !self.call_machine(|machine, context| machine.prepare_split(context, start)) {
+            self.finish_reads();
+            assert!(self.call_machine(|machine, context| machine.prepare_split(context, start)));
+        }
     }
 
     /// Continues as the child of a split at `start`.
@@ -257,6 +261,12 @@ impl Shard {
         let reply_id = self.submit_request(request);
         self.run_until_idle();
         self.take_answer(reply_id)
+    }
+
+    pub fn merge_descriptor(&mut self, layout: BucketLayout, descriptor: BucketDescriptor) {
+        let (position, command) =
+            (self.descriptor.range.start.clone(), BucketCommand::MergeDescriptor(descriptor));
+        self.execute_request(BucketRequest { position, layout, command }.into()).unwrap();
     }
 
     pub fn get_record(&mut self, key: &str) -> Option<Record> {
@@ -360,6 +370,13 @@ pub fn set_bucket_properties(request: ShardRequest, version_base: u64, is_versio
     let signature =
         SigningKey::default().sign_bucket(LAYOUT.bucket_id, LAYOUT.into(), version_base, is_versioned);
     ShardRequest::Write(WriteRequest { version_base, is_versioned, signature, ..write })
+}
+
+/// Returns the write `request` for `key` in another bucket.
+pub fn move_write(request: ShardRequest, layout: BucketLayout, key: &str) -> ShardRequest {
+    let ShardRequest::Write(write) = request else { panic!("request is {request:?}; expected a write") };
+    let signature = SigningKey::default().sign_bucket(layout.bucket_id, layout.into(), 0, false);
+    ShardRequest::Write(WriteRequest { position: layout.locate_key(key), signature, ..write })
 }
 
 pub fn build_mutation(locations: &[Location]) -> Mutation {

@@ -10,8 +10,12 @@ const RULE_AGE_S: u64 = 30 * 86_400;
 
 fn start_shard(versioning: bool, rule: LifecycleRule) -> Shard {
     let mut shard = Shard::new();
-    let settings =
-        BucketSettings { generation: 1, versioning, lifecycle_rules: vec![rule], ..Default::default() };
+    let settings = BucketSettings {
+        generation: 1,
+        versioning,
+        lifecycle_rules: vec![rule].into(),
+        ..Default::default()
+    };
     let command = BucketCommand::MergeDescriptor(settings.into());
     shard.submit_request(BucketRequest { position: Position::from_slot(0), layout: LAYOUT, command }.into());
     shard.run_ticks(1);

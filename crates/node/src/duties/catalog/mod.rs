@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use zonemeta_controller::{COPY_BYTES_PER_NAME, CatalogCache, compute_max_name_count};
+use zonemeta_controller::{CatalogCache, compute_max_name_count};
 use zonemeta_memory::{MemoryClass, Reservation};
 use zonemeta_protocol::{CatalogEntry, ControlRequest, MonotonicTime, NodeId, Operation, RequestBody};
 
@@ -18,8 +18,10 @@ use self::sync::SyncState;
 use crate::Exchange;
 use crate::worker::{NodeContext, WorkerHandle};
 
-/// The whole catalog is written after a change, so this limits the writes to about 500 KB/s.
+/// The whole catalog is written after a change, so this limits the writes to about 500 KB/s, or 2.5 MB/s of rules.
 const WRITE_INTERVAL_PER_ENTRY: Duration = Duration::from_micros(200);
+/// The bytes of lifecycle rules that count as one more entry.
+const RULE_BYTES_PER_ENTRY: usize = 1000;
 
 #[derive(Default)]
 pub(crate) struct CatalogCopy {
@@ -48,19 +50,22 @@ impl CatalogCopy {
 
     /// Call with each measurement. Below half of the limit, an idle cluster sends nothing.
     pub fn build_limit_report(&mut self, worker: &WorkerHandle) -> Option<ControlRequest> {
-        let name_count = self.cache.get_name_count();
+        let (name_count, memory) = (self.cache.get_name_count(), self.cache.get_memory());
+        let (size_bytes, max_bytes) =
+            (memory.compute_max_bytes(worker.context.map.nodes.len()), worker.node.settings.catalog_bytes);
         let account = worker.node.settings.memory.get_account(MemoryClass::Catalog);
         let reservation = self.reservation.get_or_insert_with(|| account.reserve_bytes(0));
-        reservation.set_size(name_count * COPY_BYTES_PER_NAME);
-        let max_name_count = compute_max_name_count(worker.node.settings.catalog_bytes);
-        if name_count > max_name_count && !std::mem::replace(&mut self.exceeds_limit, true) {
+        reservation.set_size(memory.copy_bytes);
+        let max_name_count = compute_max_name_count(max_bytes);
+        if size_bytes > max_bytes && !std::mem::replace(&mut self.exceeds_limit, true) {
             tracing::warn!(
                 name_count,
                 max_name_count,
+                size_bytes,
                 "the bucket catalog exceeds its share of memory_mib; raise that"
             );
         }
-        (name_count >= max_name_count / 2).then_some(ControlRequest::ReportCatalogLimit {
+        (size_bytes >= max_bytes / 2).then_some(ControlRequest::ReportCatalogLimit {
             node_id: worker.context.node_id,
             max_name_count: max_name_count as u64,
         })
@@ -90,8 +95,9 @@ impl CatalogCopy {
             return;
         }
         let (version, entries) = (self.cache.get_version(), self.cache.share_entries());
+        let entry_count = entries.len() + self.cache.get_memory().rule_bytes / RULE_BYTES_PER_ENTRY;
         (self.has_unstored_changes, self.write_at) =
-            (false, now + WRITE_INTERVAL_PER_ENTRY * entries.len() as u32);
+            (false, now + WRITE_INTERVAL_PER_ENTRY * entry_count as u32);
         let is_writing = self.is_writing.clone();
         worker.run_job(move |node| {
             let entries = entries.iter().map(Arc::as_ref).collect();
