@@ -123,6 +123,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Sustained load through a zone's return](sustained-load.md)
 - [A tagged encoding beside the positional one](tagged-encoding.md)
 - [Committing on an incomplete replica](tail.md)
+- [A tail starts at the latest entry that the third zone has](tail-starts.md)
 - [Enforcing a workload's environment on one machine](testbed.md)
 - [Named credentials](tenants.md)
 - [An independent trial of tenants, diagnosis, containers and clients](operations-trial.md)

@@ -12,6 +12,6 @@ Both change only when a pre-vote is sent, which promises nothing.
 
 **Result.** On real processes, with the pause just after a learner's snapshot, the longest gap was 10.4, 13.1 and 12.4 s before, and 4.2, 7.6 and 7.6 s after.
 
-**Cost.** None measured. The learner still deposes the leader.
+**Cost.** None measured. The learner [no longer deposes](standby-announcement-deposes-leader.md) the leader, so the first test now has a standby do that.
 
 **Tests.** `only_voter::*`. In the first, the shard serves again after 2.9 s instead of 7.8 s. In the second, the pre-vote took 1.35 s without the fix.

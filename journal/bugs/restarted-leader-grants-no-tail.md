@@ -38,3 +38,6 @@ disk can have lost the end of the record. It was not built.
 
 **Tests.** `grant_and_continue_tail_after_leader_restarts_without_third_voter` replaces an expected failure, and fails without either part. `grant_no_tail_by_record_of_suspension_that_has_ended` fails if an unconfirmed record is used.
 `known_issue_grant_no_tail_when_leader_restarts_before_it_has_suspended_the_link` shows what remains, and is expected to fail.
+
+**Since then,** boot markers have made the remaining case reachable without a waiver, and [that record is built](../tail-starts.md). `grant_tail_when_the_process_of_the_remaining_complete_voter_restarts_at_the_loss` tests it.
+Only a reboot still waits, which that entry shows to be necessary.

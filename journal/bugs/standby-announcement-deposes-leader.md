@@ -20,3 +20,7 @@ The standby had accepted the append, so it was again one entry ahead. The leases
 
 **Review.** A model-run review by reading found no effect on safety and no lasting starvation. It named three remaining ways to depose a winner, none of which was reproduced or changed:
 the 200 ms start before the vote is synced, so slow syncs could repeat the cycle; an incomplete voter still announces its tail after granting a vote; and a handoff in progress still raises the term.
+
+**Since then,** a copy raises the term above the sender's only if it replaces an entry. Only a replaced entry can have been acknowledged to the current leader. An appended one is acknowledged to nobody, the log remains a prefix of
+its last leader's, and the current leader overwrites it like any other unmatched entry. The cycle needs no replacement, so it ends at any sync latency, and for all three ways above.
+`keep_leader_whose_learner_copies_an_entry_from_a_standby` fails without that.

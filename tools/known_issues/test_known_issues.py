@@ -18,9 +18,6 @@ SCRIPT_NAMES = [
     "faults/restart_with_zone_loss",
     "faults/rate_limit_near_load",
     "storage/deletes_free_no_space",
-    "faults/staggered_zone_loss_blocks_tail",
-    "faults/pending_split_blocks_tail",
-    "faults/restart_discards_tail_beside_standbys",
     "storage/queued_scans_exceed_memory",
     "storage/long_keys_exceed_memory",
 ]

@@ -75,6 +75,10 @@ pub enum Feature {
     PeerSync,
     /// A leader keeps a replaced extra copy until the new one is complete, and reports it.
     ExtraCopyReplacement,
+    /// The log record with what a replica knows about the other voters, by which it grants a tail after a restart.
+    VoterEvidence,
+    /// A voter and the standby in its zone answer each other's rollback checks before either is complete.
+    ProvisionalAnswers,
 }
 
 impl Feature {

@@ -1,11 +1,14 @@
 //! What workers write to the shared log. One write holds the records of all of a worker's replicas.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::{Confirmation, StoredSuspensions, SuspensionKey, WitnessList};
 use zonemeta_protocol::{NodeId, PositionRange, ShardId};
 
 use crate::ReplicaId;
+use crate::replica::VoterEvidence;
 use crate::rollback::CoveredReplica;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +75,8 @@ pub enum LogRecord {
     CoverageWithOrigins(SuspensionKey, Vec<((ShardId, ReplicaId), CoveredReplica)>),
     /// Adds to the earlier records of this kind. Requires [`zonemeta_protocol::Feature::IncarnationReports`].
     Confirmations(zonemeta_protocol::codec::Tagged<Vec<Confirmation>>),
+    /// Replaces the previous record of this kind for its replica. Requires [`zonemeta_protocol::Feature::VoterEvidence`].
+    VoterEvidence((ShardId, ReplicaId), BTreeMap<ReplicaId, VoterEvidence>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

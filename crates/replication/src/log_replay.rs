@@ -14,6 +14,7 @@ use crate::command::Command;
 use crate::log_record::{ArchivedHeader, EntryId, LogChange, LogRecord, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
 use crate::membership::Membership;
+use crate::replica::VoterEvidence;
 use crate::replica_rows::{self, AppliedState, ReplicaHeader};
 use crate::rollback::CoveredReplica;
 use crate::standby::{Standby, StandbyHeader};
@@ -29,6 +30,7 @@ pub struct ReplayedReplica {
     pub(crate) vote_state: VoteState,
     pub(crate) log: LogStore,
     pub(crate) archive: EntryArchive,
+    pub(crate) voter_evidence: Option<BTreeMap<ReplicaId, VoterEvidence>>,
     /// Whether a replay of the shared log yields `log`. Restating it would then only write the replay again.
     pub(crate) is_in_shared_log: bool,
 }
@@ -56,6 +58,7 @@ impl ReplayedReplica {
             vote_state,
             log,
             archive: EntryArchive::default(),
+            voter_evidence: None,
             is_in_shared_log: false,
         }
     }
@@ -111,6 +114,7 @@ pub struct LogReplay {
     archives: BTreeMap<(ShardId, ReplicaId), EntryArchive>,
     /// By replica and log index.
     archived_memberships: BTreeMap<((ShardId, ReplicaId), u64), Membership>,
+    voter_evidence: BTreeMap<(ShardId, ReplicaId), BTreeMap<ReplicaId, VoterEvidence>>,
     witnesses: BTreeMap<NodeId, WitnessList>,
     pub protection: ProtectionRecords,
     pub fences: zonemeta_protocol::RecoveryFences,
@@ -131,6 +135,7 @@ impl LogReplay {
                 }
                 LogRecord::RecoveryFences(fences) => self.fences = fences.0,
                 LogRecord::CompleteVoters(voters) => self.protection.complete_voters.extend(voters),
+                LogRecord::VoterEvidence(key, voters) => _ = self.voter_evidence.insert(key, voters),
                 LogRecord::Probe => {}
                 LogRecord::Confirmations(entries) => entries
                     .iter()
@@ -307,6 +312,7 @@ impl LogReplay {
             }
             replicas.push(ReplayedReplica {
                 is_in_shared_log,
+                voter_evidence: self.voter_evidence.remove(&(shard_id, header.replica_id)),
                 archive: self.archives.remove(&(shard_id, header.replica_id)).unwrap_or_default(),
                 ..ReplayedReplica::new(header, applied, vote_state, log).load_history(engine)?
             });

@@ -87,6 +87,10 @@ impl VirtualDisk {
         self.engines.values().for_each(|condition| update(&mut lock_mutex(condition).faults));
     }
 
+    pub fn set_export_stall(&self, is_stalled: bool) {
+        self.engines.values().for_each(|condition| lock_mutex(condition).are_exports_stalled = is_stalled);
+    }
+
     /// Returns the sequence that the log in `directory` would recover.
     pub fn read_log_sequence(&self, directory: &Path) -> StorageResult<u64> {
         let fs = Arc::new(self.fs.copy_image());

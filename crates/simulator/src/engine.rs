@@ -8,7 +8,7 @@ use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::memory::{EngineFailure, EngineFaults, MemoryFileSystem};
 use zonemeta_storage::{
     BlockReads, CachedRead, Engine, ExportSpan, KeySpan, RowExport, RowReader, RowStaging, RowTransfer,
-    RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult, WriteBatch,
+    RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult, TableChunk, WriteBatch,
 };
 
 use crate::random::Random;
@@ -26,6 +26,8 @@ pub struct EngineCondition {
     /// Covers the keys of all damaged blocks until their repair is durable. The engine learns of them only by reading.
     pub latent_damage: Vec<KeySpan>,
     pub engine: Weak<TieredEngine>,
+    /// Whether reads of exports return no chunk. That stands for a snapshot which takes hours.
+    pub are_exports_stalled: bool,
 }
 
 /// Belongs to the disk, and so outlives a process.
@@ -106,6 +108,30 @@ impl<R: RowReader + ?Sized> RowReader for FaultyReader<R> {
     }
 }
 
+struct StallingExport {
+    export: Box<dyn RowExport>,
+    condition: SharedCondition,
+}
+
+impl RowExport for StallingExport {
+    fn select_spans(&mut self, spans: Vec<ExportSpan>) -> StorageResult<()> {
+        self.export.select_spans(spans)
+    }
+
+    fn read_chunks(&mut self, chunk_bytes: usize, max_count: usize) -> StorageResult<Vec<TableChunk>> {
+        if lock_mutex(&self.condition).are_exports_stalled {
+            Ok(Vec::new())
+        } else {
+            self.export.read_chunks(chunk_bytes, max_count)
+        }
+    }
+
+    fn estimate_remaining_bytes(&self) -> Option<u64> {
+        let is_stalled = lock_mutex(&self.condition).are_exports_stalled;
+        self.export.estimate_remaining_bytes().or(is_stalled.then_some(0))
+    }
+}
+
 impl RowTransfer for FaultyReader<TieredEngine> {
     fn get_change_sequence(&self) -> u64 {
         self.reader.get_change_sequence()
@@ -116,7 +142,7 @@ impl RowTransfer for FaultyReader<TieredEngine> {
     }
 
     fn create_export(&self) -> Box<dyn RowExport> {
-        self.reader.create_export()
+        Box::new(StallingExport { export: self.reader.create_export(), condition: self.condition.clone() })
     }
 
     fn estimate_export_bytes(&self, span: &ExportSpan) -> u64 {

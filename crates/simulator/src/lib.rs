@@ -4,6 +4,7 @@
 
 mod backlog;
 mod capacity;
+mod catch_up;
 mod churn;
 mod clients;
 mod damage;
@@ -71,6 +72,11 @@ pub fn run_long_outage_seed(seed: u64) -> RunReport {
 /// Like [`run_seed`], but the only fault is a zone's loss after a burst of writes over slow links.
 pub fn run_backlog_seed(seed: u64) -> RunReport {
     run_world(World::create_for_backlog(seed), World::run_backlog)
+}
+
+/// Like [`run_seed`], but the only fault is a zone's loss while another catches up or is rebuilt.
+pub fn run_catch_up_seed(seed: u64) -> RunReport {
+    run_world(World::create_for_catch_up(seed), World::run_catch_up)
 }
 
 fn run_world(mut world: World, run: fn(&mut World) -> CheckResult) -> RunReport {

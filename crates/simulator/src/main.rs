@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 use zonemeta_simulator::{
-    Counters, RunReport, run_backlog_seed, run_churn_seed, run_long_outage_seed, run_seed,
+    Counters, RunReport, run_backlog_seed, run_catch_up_seed, run_churn_seed, run_long_outage_seed, run_seed,
 };
 
 #[global_allocator]
@@ -32,6 +32,9 @@ struct Arguments {
     /// Lose a zone after a burst of writes over slow links, instead of injecting random faults
     #[arg(long, conflicts_with_all = ["churn", "long_outage"])]
     backlog: bool,
+    /// Lose a zone while the snapshots of another are stalled, instead of injecting random faults
+    #[arg(long, conflicts_with_all = ["churn", "long_outage", "backlog"])]
+    catch_up: bool,
     /// Default: the number of cores
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -168,6 +171,7 @@ fn main() -> ExitCode {
         (true, _) => run_churn_seed,
         (_, true) => run_long_outage_seed,
         _ if arguments.backlog => run_backlog_seed,
+        _ if arguments.catch_up => run_catch_up_seed,
         _ => run_seed,
     };
     let summary = run_seeds(run_seed, arguments.seeds, thread_count, max_failure_count, timeout);

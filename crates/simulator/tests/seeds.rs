@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use zonemeta_simulator::{Counters, run_backlog_seed, run_churn_seed, run_long_outage_seed, run_seed};
+use zonemeta_simulator::{
+    Counters, run_backlog_seed, run_catch_up_seed, run_churn_seed, run_long_outage_seed, run_seed,
+};
 
 fn check_seeds(seeds: Range<u64>) {
     let mut activity = Counters::default();
@@ -56,6 +58,17 @@ fn survive_zone_loss_behind_backlog() {
             run_backlog_seed(seed).failure,
             None,
             "reproduce with zonemeta-simulator --backlog --seeds {seed} --trace"
+        );
+    }
+}
+
+#[test]
+fn survive_zone_loss_during_catch_up() {
+    for seed in 0..12 {
+        assert_eq!(
+            run_catch_up_seed(seed).failure,
+            None,
+            "reproduce with zonemeta-simulator --catch-up --seeds {seed} --trace"
         );
     }
 }

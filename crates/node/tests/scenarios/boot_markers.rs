@@ -201,6 +201,44 @@ fn commit_on_other_host(cluster: &mut Cluster, moved: NodeId, partner: NodeId) {
     cluster[moved].power_on();
 }
 
+/// The copies commit with the other standby and the returned voter's answer, which keeps no witness of them. With
+/// `moved_count` 1, only the standby is copied, and the voter's original commits with it.
+#[test]
+fn keep_write_of_copies_of_a_voter_and_the_standby_in_its_zone() {
+    for moved_count in [1, 2] {
+        let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(|_| ());
+        cluster.put_value(SHARD, LOWER_KEY, 1);
+        cluster.network.hold_packets(move |header| {
+            header.to == absent && [Kind::Append, Kind::SnapshotOffer, Kind::Tail].contains(&header.kind)
+        });
+        cluster[absent].power_on();
+        cluster.run_for(3 * SECOND);
+        cluster[absent].conditions.sync_latency = Duration::MAX;
+        let moved_nodes = &[standbys[0], leader][..moved_count];
+        let first_hosts = Vec::from_iter(moved_nodes.iter().map(|&node_id| {
+            cluster[node_id].kill_process();
+            let first_host = (cluster[node_id].disk.copy_image(), cluster[node_id].runtime_fs.clone());
+            cluster[node_id].cycle_power();
+            first_host
+        }));
+        cluster.run_for(3 * SECOND);
+        cluster.network.isolate_replica(SHARD, if moved_count == 1 { leader } else { absent });
+        cluster.put_value(SHARD, LOWER_KEY, 2);
+        power_off_nodes(&mut cluster, &[follower, standbys[1]]);
+        [leader, standbys[0], absent].into_iter().for_each(|node_id| cluster[node_id].kill_process());
+        for (&node_id, first_host) in moved_nodes.iter().zip(first_hosts) {
+            (cluster[node_id].disk, cluster[node_id].runtime_fs) = first_host;
+        }
+        cluster.network.remove_all_rules();
+        cluster[absent].conditions.sync_latency = STEP;
+        [leader, standbys[0], absent].into_iter().for_each(|node_id| cluster[node_id].power_on());
+        cluster.run_for(8 * SECOND);
+        assert_eq!(cluster.find_leader(SHARD), None, "moved_count={moved_count}");
+        [follower, standbys[1]].into_iter().for_each(|node_id| cluster[node_id].power_on());
+        cluster.assert_acknowledged_values();
+    }
+}
+
 /// The third voter's disk hangs, so it keeps no witness of the copy.
 #[test]
 fn keep_write_of_copy_that_third_voter_answered() {

@@ -52,6 +52,7 @@ mod standby_elections;
 mod standby_repair;
 mod standby_rollbacks;
 mod standbys;
+mod tail_starts;
 mod tails;
 mod upgrades;
 mod waits;

@@ -10,7 +10,7 @@ use crate::standbys::{Outage, start_with_standbys};
 const SYNC_LATENCY: Duration = Duration::from_millis(700);
 
 #[test]
-fn campaign_without_delay_after_a_learner_has_deposed_the_only_live_voter() {
+fn keep_leader_whose_learner_copies_an_entry_from_a_standby() {
     let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|_| ());
     cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(standbys[1])));
     cluster.wait_until("the learner has the rows", |cluster| cluster.get_applied_index(standbys[1]) > 0);
@@ -19,13 +19,34 @@ fn campaign_without_delay_after_a_learner_has_deposed_the_only_live_voter() {
     for node_id in [leader, standbys[0], standbys[1]] {
         cluster[node_id].conditions.sync_latency = SYNC_LATENCY;
     }
-    // The learner copies the entry that it lacks from a standby, which raises its term.
+    // The learner copies the entry that it lacks from a standby.
     let (term, rule) = (cluster.get_term(leader), cluster.network.hold_messages(SHARD, Kind::Append));
     cluster.put_value(SHARD, "key", 2);
     cluster[leader].conditions.is_paused = true;
     cluster.run_for(2 * SECOND);
     cluster.network.remove_rule(rule);
     cluster[leader].conditions.is_paused = false;
+    cluster.assert_throughout(5 * SYNC_LATENCY, "the term stays", |cluster| cluster.get_term(leader) == term);
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(2));
+}
+
+#[test]
+fn campaign_without_delay_after_a_standby_has_deposed_the_only_live_voter() {
+    let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|_| ());
+    cluster.put_value(SHARD, "key", 2);
+    // The standbys enter the term of the follower, and receive none of its entries.
+    let term = cluster.get_term(leader);
+    cluster.network.hold_packets(move |header| header.from == follower && header.kind == Kind::StandbyAppend);
+    let rule = cluster.network.isolate_replica(SHARD, leader);
+    cluster[leader].conditions.is_paused = true;
+    cluster.wait_for_message(SHARD, Kind::VoteResponse);
+    cluster[follower].power_off();
+    cluster[leader].conditions.is_paused = false;
+    cluster.run_for(2 * SECOND);
+    for node_id in [leader, standbys[0], standbys[1]] {
+        cluster[node_id].conditions.sync_latency = SYNC_LATENCY;
+    }
+    cluster.network.remove_rule(rule);
     cluster.wait_until("the leader is deposed", |cluster| cluster.get_term(leader) > term);
     let election_time = cluster.wait_until("the voter serves again", |cluster| {
         cluster.find_replica(leader, SHARD).is_some_and(|status| status.is_serving)

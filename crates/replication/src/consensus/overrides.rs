@@ -44,6 +44,12 @@ impl RaftNode {
                 .all(|(entry, index)| self.contains_entry(EntryId { index, term: entry.term }))
     }
 
+    /// Whether this log has another entry at the index of one of `entries`, which follow `previous`.
+    pub fn has_conflicting_entry(&self, previous: EntryId, entries: &[StoredEntry]) -> bool {
+        let mut overlapping_entries = entries.iter().zip(previous.index + 1..=self.get_last_index());
+        overlapping_entries.any(|(entry, index)| !self.contains_entry(EntryId { index, term: entry.term }))
+    }
+
     /// Appends entries from a replica that does not lead, and acknowledges nothing. Requires that no leader of the
     /// current term has an acknowledgement of an entry that they replace. Returns whether the log contains `previous`.
     pub fn copy_entries(&mut self, previous: EntryId, entries: &[StoredEntry], commit_index: u64) -> bool {

@@ -36,6 +36,9 @@ impl Replica {
             };
             self.applied.entry = entry.id;
             let Some(command) = command else { continue };
+            if command.is_reconfiguration() {
+                self.retain_replaced_header();
+            }
             match command {
                 Command::ChangeRows { machine_state, batch } => {
                     self.applied.machine_state = Bytes::copy_from_slice(machine_state);

@@ -41,8 +41,10 @@ mod standby_timers;
 mod status;
 mod tail;
 mod tail_handoff;
+mod tail_start;
 mod transfer;
 mod verification;
+mod voter_evidence;
 
 use std::collections::VecDeque;
 
@@ -72,6 +74,8 @@ use self::tail::Tail;
 pub(crate) use self::tail::{RETRANSMISSION_INTERVAL as TAIL_RETRANSMISSION_INTERVAL, TailMessage};
 pub(crate) use self::tail_handoff::TailSource;
 use self::verification::DigestScan;
+use self::voter_evidence::EvidenceTable;
+pub(crate) use self::voter_evidence::VoterEvidence;
 use crate::archive::EntryArchive;
 use crate::change_history::ChangeHistory;
 use crate::command::Command;
@@ -141,6 +145,7 @@ pub struct Replica {
     row_repair: RowRepair,
     source_scrubs: source_scrub::SourceScrubs,
     tail: Tail,
+    evidence: EvidenceTable,
     /// The sender of a removal that had to wait for a split. The next tick asks it again.
     removal_sender: Option<ReplicaId>,
     quarantine: Option<quarantine::Quarantine>,
@@ -148,8 +153,16 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(context: &mut ReplicaContext, recovered: ReplayedReplica) -> Replica {
-        let ReplayedReplica { header, applied, history, vote_state, log, archive, is_in_shared_log } =
-            recovered;
+        let ReplayedReplica {
+            header,
+            applied,
+            history,
+            vote_state,
+            log,
+            archive,
+            voter_evidence,
+            is_in_shared_log,
+        } = recovered;
         context.rollback.register_replica(&header.descriptor, header.replica_id);
         header.membership.assert_invariants();
         let raft = RaftNode::new(header.replica_id, &header.membership, applied.entry.index, vote_state, log);
@@ -178,6 +191,7 @@ impl Replica {
             row_repair: RowRepair::default(),
             source_scrubs: Default::default(),
             tail: Tail::default(),
+            evidence: EvidenceTable::from_record(voter_evidence),
             removal_sender: None,
             quarantine: None,
         };
@@ -375,6 +389,7 @@ impl Replica {
                 self.election = Election::default();
                 self.leadership = Some(Leadership::new(term, context.now.monotonic));
                 self.update_followers(context);
+                self.update_held_indexes();
             }
             (true, true) => self.leadership.iter().for_each(|leadership| leadership.assert_term(term)),
             (false, true) => {

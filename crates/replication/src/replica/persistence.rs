@@ -75,6 +75,7 @@ impl Replica {
                 context.jobs.push((key.0, key.1, job));
             }
         }
+        self.log_voter_evidence(context);
         self.replicate_to_standbys(context);
         self.advance_row_repair(context)?;
         self.collect_snapshot_requests(context);
@@ -93,11 +94,13 @@ impl Replica {
             Kind::PreVoteResponse => {
                 has_vote || self.unsynced.iter().any(|ready| contains_vote(&ready.messages))
             }
-            Kind::PreVote | Kind::Vote => {
-                !self.raft.is_log_synced() || self.unsynced.iter().any(|ready| ready.is_barrier)
-            }
+            Kind::PreVote | Kind::Vote => !self.raft.is_log_synced() || self.has_unsynced_barrier(),
             _ => true,
         }
+    }
+
+    pub(super) fn has_unsynced_barrier(&self) -> bool {
+        self.unsynced.iter().any(|ready| ready.is_barrier)
     }
 
     /// Holds back all later messages until the log write being built is synced.
@@ -125,6 +128,9 @@ impl Replica {
         let is_idle = commit_index == self.raft.get_last_index() && !self.raft.has_ready();
         if commit_index > self.logged_commit_index && is_idle && self.data.is_complete() {
             self.logged_commit_index = commit_index;
+            if self.header.membership.are_standbys_voting() {
+                self.update_held_indexes();
+            }
             self.write_vote_state(context);
         }
     }
@@ -190,6 +196,7 @@ impl Replica {
             };
             context.append_log_record(&LogRecord::ArchivedMembership(index, ArchivedHeader(header)));
         }
+        self.restate_voter_evidence(context);
     }
 
     pub(super) fn write_vote_state(&self, context: &mut ReplicaContext) {
@@ -228,9 +235,12 @@ impl Replica {
     }
 
     /// Drops applied entries although a follower lacks them; it will need a snapshot. Only `is_forced` also
-    /// drops the entries that follow a snapshot.
+    /// drops the entries that follow a snapshot, or the start of a tail.
     pub fn truncate_log(&mut self, is_forced: bool) {
-        let index = if is_forced { self.applied.entry.index } else { self.find_truncation_limit() };
+        let index = match is_forced {
+            true => self.applied.entry.index,
+            false => self.find_truncation_limit().min(self.find_tail_retention_index().unwrap_or(u64::MAX)),
+        };
         self.raft.truncate_prefix(index);
     }
 }

@@ -203,6 +203,32 @@ fn check_again_when_a_leader_has_replaced_the_entry_that_set_the_bound() {
 }
 
 #[test]
+fn restore_the_bound_when_its_source_fails_before_it_answers_again() {
+    let (mut replica, mut context) = start_voter(2, &[2]);
+    mark_first_node_live(&mut context);
+    let (shard_id, to) = replica.get_key();
+    for (node_id, terms) in [(1, [3]), (3, [2])] {
+        let (voter, voter_context) = start_voter(node_id, &terms);
+        let (from, state) = (voter.get_replica_id(), voter.build_voter_state(&voter_context));
+        let body =
+            Body::Rollback(RollbackMessage::Answer { nonce: 0, state, delegated_states: vec![] }.into());
+        Replica::handle_rollback_check_message(
+            &mut context,
+            Some(&replica),
+            ShardMessage { shard_id, from, to, body },
+        );
+        replica.advance_rollback_check(&mut context);
+    }
+    context.now.monotonic = context.now.monotonic + Duration::from_secs(5);
+    replica.discard_stale_bound(&mut context);
+    replica.advance_rollback_check(&mut context);
+    assert!(!replica.is_checked(&context));
+    Arc::make_mut(&mut context.view).peers = Vec::new().into();
+    replica.advance_rollback_check(&mut context);
+    assert_eq!(context.rollback.find_bound(replica.get_key()).map(|bound| bound.log_end), Some((3, 2)));
+}
+
+#[test]
 fn follow_a_transfer_order_only_with_a_log_that_has_reached_the_bound() {
     for (terms, expected_term) in [(&[5][..], 5), (&[5, 5], 6)] {
         let (mut replica, mut context) = start_voter(2, terms);

@@ -93,7 +93,8 @@ impl Replica {
     fn plan_member_change(&self, context: &ReplicaContext) -> Option<MembershipChange> {
         let (membership, local_id) = (&self.header.membership, self.header.replica_id);
         if let Some(outgoing) = membership.find_role(Role::Outgoing) {
-            return (outgoing.id != local_id).then_some(MembershipChange::LeaveJoint);
+            return (outgoing.id != local_id && !self.is_move_source_needed_by_tail(context, outgoing))
+                .then_some(MembershipChange::LeaveJoint);
         }
         if let Some(learner) = membership.iter_learners().find(|learner| !self.is_needed(context, learner)) {
             return Some(MembershipChange::RemoveLearner(learner.id));

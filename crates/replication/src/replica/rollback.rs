@@ -104,7 +104,8 @@ impl Replica {
         }
         let bound = context.rollback.find_bound(self.get_key()).expect("the check is complete");
         tracing::debug!(shard_id = self.get_shard_id().0, ?bound, "checked the other voters");
-        self.restore_complete_voters(context.rollback.take_complete_voters(self.get_key()));
+        let voters = context.rollback.take_complete_voters(self.get_key());
+        self.restore_complete_voters(context, voters);
         self.raft.become_follower(bound.term);
         self.election = Default::default();
         self.handle_liveness_change(context);

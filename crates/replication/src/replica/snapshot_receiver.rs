@@ -194,8 +194,8 @@ impl Replica {
             archive: self.archive,
             ..ReplayedReplica::new(header, offer.applied, vote_state, log)
         };
-        let election = std::mem::take(&mut self.election);
-        *self = Replica { data, election, ..Replica::new(context, recovered) };
+        let (election, evidence) = (std::mem::take(&mut self.election), std::mem::take(&mut self.evidence));
+        *self = Replica { data, election, evidence, ..Replica::new(context, recovered) };
         context.send_message(end_message);
     }
 }

@@ -30,12 +30,20 @@ pub struct ChildReplica {
     /// The log write of the parent's worker that must be synced before the child starts.
     pub write_number: u64,
     is_parent_leader: bool,
+    /// Whether the parent's replica has applied the split.
+    has_applied_split: bool,
 }
 
 impl ChildReplica {
     pub(super) fn new(header: ReplicaHeader, applied: AppliedState, parent_id: ShardId) -> ChildReplica {
         let recovered = ReplayedReplica::new(header, applied, VoteState::default(), LogStore::default());
-        ChildReplica { recovered, parent_id, write_number: 0, is_parent_leader: false }
+        ChildReplica {
+            recovered,
+            parent_id,
+            write_number: 0,
+            is_parent_leader: false,
+            has_applied_split: false,
+        }
     }
 
     pub(super) fn with_history(mut self, history: ChangeHistory) -> ChildReplica {
@@ -52,6 +60,9 @@ impl ChildReplica {
         let mut replica = Replica::new(context, self.recovered);
         if !replica.data.is_complete() {
             replica.header_state = HeaderState::Unflushed;
+        }
+        if self.has_applied_split {
+            replica.record_split_quorum();
         }
         if self.is_parent_leader && replica.raft.is_voter() && replica.can_lead(context) {
             replica.raft.start_election();
@@ -97,7 +108,7 @@ impl Replica {
         let is_inside =
             start.is_none_or(|start| descriptor.range.start < *start && *start < descriptor.range.end);
         Ok(is_inside
-            && !self.has_granted_tail()
+            && !self.is_split_blocked_by_tail(context)
             && self.is_membership_settled()
             && self.can_split_without_standbys(context))
     }
@@ -155,6 +166,7 @@ impl Replica {
             context.children.push_back(ChildReplica {
                 write_number: context.log_write_number,
                 is_parent_leader: self.leadership.is_some(),
+                has_applied_split: true,
                 ..ChildReplica::new(header, applied, parent_id).with_history(history)
             });
         }

@@ -88,13 +88,18 @@ impl Replica {
         rule.find_value(|voter| self.get_matched_index(voter.id)).min(self.raft.get_commit_index())
     }
 
-    /// Whether two voters are known to have the applied entry. A quorum with both standbys may have only one, which
-    /// is not the absent voter.
-    pub(super) fn is_applied_entry_on_two_voters(&self) -> bool {
-        let base_indexes = self.get_standby_progress().iter().map(|standby| standby.response.base_index);
-        !self.header.membership.are_standbys_voting()
-            || self.header.membership.is_absent(self.header.replica_id)
-            || base_indexes.fold(self.compute_released_index(), u64::max) >= self.applied.entry.index
+    /// Returns the last committed entry that two voters of the old half are known to have. A quorum with both standbys may
+    /// have only one, which is not the absent voter. In a joint configuration, standbys release by the new half.
+    pub(super) fn compute_two_voter_index(&self) -> u64 {
+        let membership = &self.header.membership;
+        if !membership.are_standbys_voting() || membership.is_absent(self.header.replica_id) {
+            return self.raft.get_commit_index();
+        }
+        let rule = membership.get_voter_rule(Role::Incoming);
+        let index =
+            rule.find_value(|voter| self.get_matched_index(voter.id)).min(self.raft.get_commit_index());
+        let standbys = self.get_standby_progress().iter().filter(|_| !membership.is_joint());
+        standbys.map(|standby| standby.response.base_index).fold(index, u64::max)
     }
 
     /// Whether the standby exists, has nothing to receive or to release, and is bound to this leader if it can be.

@@ -1,36 +1,34 @@
 //! Lets a voter whose rows are far behind count toward commits, once the shard has no other quorum.
 //!
-//! The leader *grants* it the tail of the log: the entries after the leader's applied one. The voter keeps its rows,
+//! The leader *grants* it the tail of the log: the entries after a committed one. The voter keeps its rows,
 //! replaces its log by an empty one that starts there, and acknowledges later entries without applying them. It
 //! neither leads nor answers until a snapshot has brought its rows to the tail.
 //!
-//! The voter lacks the entry before its tail, which is committed, so the third voter has it. That voter's rows and
-//! the tail then [reconstruct](super::tail_handoff) every committed entry without the leader. This needs the third
-//! voter to have no tail of its own, so the leader must know it as complete in the term of that entry or a later one.
-//! Only two replicas could have granted it one since: the leader, and a voter that lacked a committed entry.
+//! The voter lacks the entry before its tail, and the leader [selects](super::tail_start) one that the third voter then
+//! has. That voter's rows and the tail [reconstruct](super::tail_handoff) every committed entry without the leader. This
+//! needs the third voter to have no tail of its own, so the leader must [know](super::voter_evidence) it as complete in the
+//! term of that entry or a later one. Only two replicas could have granted it one since: the leader, and a voter that
+//! lacked a committed entry.
 //!
-//! A leader without that knowledge can still *continue* a tail that the voter already has.
-//!
-//! Standbys can commit an entry with one voter, so the leader must then also know that a second voter has it.
+//! A leader without such an entry still *continues* a log that reaches its own. That discards nothing, so it has no condition.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{MonotonicTime, NodeId};
+use zonemeta_protocol::MonotonicTime;
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::data_state::DataState;
 use super::leadership::Follower;
-use super::progress::{FollowerState, GrantKind};
+use super::progress::FollowerState;
 use super::tail_handoff::TailEntries;
 use super::{JobOutput, JobResult, Replica};
 use crate::consensus::MAX_APPEND_BYTES;
 use crate::log_record::EntryId;
 use crate::log_store::LogStore;
-use crate::membership::Role;
-use crate::message::{Body, Kind, RaftMessage};
+use crate::membership::{Member, Role};
+use crate::message::{Body, RaftMessage};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
 use crate::retry::RetryTimer;
 use crate::rollback::Configuration;
@@ -69,13 +67,11 @@ pub(crate) enum TailMessage {
     },
 }
 
-/// What a replica must know to grant a tail, and the timer of grants and handoffs.
+/// The state of grants and handoffs.
 #[derive(Default)]
 pub(super) struct Tail {
-    /// The latest term in which each other voter was seen with all its rows.
-    complete_terms: BTreeMap<ReplicaId, u64>,
-    /// The latest leader that has sent this replica an append or a heartbeat, with its term.
-    followed_leader: Option<(ReplicaId, u64)>,
+    /// By the index of a retained reconfiguration, the header that it has replaced.
+    pub replaced_headers: BTreeMap<u64, ReplicaHeader>,
     pub send_at: MonotonicTime,
     /// The receiver of the latest grant, and its timer. The backoff lasts until that follower fails or is complete.
     grant_retry: Option<(ReplicaId, RetryTimer)>,
@@ -122,97 +118,42 @@ impl Replica {
         Ok(())
     }
 
-    /// Call with each Raft message.
-    pub(super) fn record_completeness(&mut self, from: ReplicaId, message: &RaftMessage) {
-        let held_index = match message.kind {
-            Kind::AppendResponse if message.reject_hint.is_none() => Some(message.index),
-            Kind::HeartbeatResponse => Some(message.commit_index),
-            _ => None,
-        };
-        match self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(from)) {
-            Some(follower) if message.term == self.raft.get_term() && !message.is_incomplete => {
-                if !held_index.is_some_and(|index| follower.progress.end_tail_grant(index)) {
-                    return;
-                }
-            }
-            None if matches!(message.kind, Kind::Append | Kind::Heartbeat)
-                && message.term >= self.raft.get_term() =>
-            {
-                self.tail.followed_leader = Some((from, message.term));
-            }
-            _ => return,
-        }
-        if self.tail.complete_terms.insert(from, message.term).is_none() {
-            self.tail.complete_terms.retain(|&id, _| !self.header.membership.is_removed(id));
-        }
-    }
-
-    /// Whether `id` has the applied entry and no tail, provided that the remaining voter lacks that entry.
-    pub(super) fn is_known_complete(&self, id: ReplicaId) -> bool {
-        self.tail.complete_terms.get(&id) >= Some(&self.applied.entry.term) && self.has_applied_entry(id)
-    }
-
-    /// Whether `id` has the applied entry, provided that the remaining voter lacks it.
-    ///
-    /// That also holds for the latest leader that this replica has followed, while no entry of a later term is known as
-    /// committed. Either that leader committed the entry, or it was elected with it, or a quorum without this replica did.
-    fn has_applied_entry(&self, id: ReplicaId) -> bool {
-        let commit_term = self.raft.find_entry_term(self.raft.get_commit_index());
-        let is_inherited = |(leader, term)| leader == id && commit_term.is_some_and(|known| known <= term);
-        self.is_applied_entry_on_two_voters() || self.tail.followed_leader.is_some_and(is_inherited)
-    }
-
     pub(super) fn has_granted_tail(&self) -> bool {
         self.iter_followers().any(|follower| follower.progress.has_tail_grant())
     }
 
-    /// Returns the voter on `node_id`, with the latest term in which it was seen complete.
-    pub(crate) fn find_complete_voter(&self, node_id: NodeId) -> Option<(ReplicaId, u64)> {
-        let mut terms = self.tail.complete_terms.iter().map(|(&id, &term)| (id, term));
-        terms.rfind(|(id, _)| id.get_node_id() == node_id)
-    }
-
-    /// Call before the replica's first part in Raft, with what it knew of voters to which it has sent nothing since.
-    pub(super) fn restore_complete_voters(&mut self, voters: Vec<(ReplicaId, u64)>) {
-        for (id, term) in voters {
-            let known_term = self.tail.complete_terms.entry(id).or_default();
-            *known_term = term.max(*known_term);
-        }
-    }
-
-    /// Returns the live voter that commits wait for if it is far behind, and whether the third voter allows a new tail.
-    fn find_tail_follower(&self, context: &ReplicaContext) -> Option<(&Follower, bool)> {
-        let leadership = self.leadership.as_ref()?;
-        // A follower that is down has the lowest rank, and a lossy one the next.
-        let rank_follower = |follower: &Follower| {
-            Self::find_live_member(context, &follower.member)
-                .map(|_| Self::is_member_reliable(context, &follower.member))
-        };
-        let mut voters = leadership.followers.iter().filter(|follower| follower.member.role != Role::Learner);
-        let follower = voters.clone().min_by_key(|voter| Reverse(rank_follower(voter)))?;
-        let third = voters.find(|voter| rank_follower(voter) < rank_follower(follower))?;
+    /// Whether the follower would take longer to receive the committed entries that it lacks than to start a tail.
+    pub(super) fn is_far_behind(&self, context: &ReplicaContext, follower: &Follower) -> bool {
         let (raft, id) = (&self.raft, follower.member.id);
-        let state = self.get_follower_state(id);
-        let is_far_behind = || {
-            let (log, next_index) = (raft.get_stored_log(), raft.get_progress(id).next_index);
-            let is_repair_blocked = Self::find_live_member(context, &follower.member)
-                .is_some_and(|peer| peer.disk.fullness.is_repair_blocked());
-            follower.progress.needs_snapshot()
-                || follower.progress.is_behind_slow_link
-                || matches!(state, FollowerState::Interrupted | FollowerState::Lagging)
-                    && log.exceeds_size(next_index..raft.get_commit_index() + 1, MIN_SKIPPED_LOG_BYTES)
-                || is_repair_blocked
-                    && next_index <= raft.get_commit_index()
-                    && log.exceeds_size(next_index..raft.get_last_index() + 1, MIN_BLOCKED_LOG_BYTES)
+        let (log, next_index) = (raft.get_stored_log(), raft.get_progress(id).next_index);
+        let is_repair_blocked = Self::find_live_member(context, &follower.member)
+            .is_some_and(|peer| peer.disk.fullness.is_repair_blocked());
+        follower.progress.needs_snapshot()
+            || follower.progress.is_behind_slow_link
+            || matches!(self.get_follower_state(id), FollowerState::Interrupted | FollowerState::Lagging)
+                && log.exceeds_size(next_index..raft.get_commit_index() + 1, MIN_SKIPPED_LOG_BYTES)
+            || is_repair_blocked
+                && next_index <= raft.get_commit_index()
+                && log.exceeds_size(next_index..raft.get_last_index() + 1, MIN_BLOCKED_LOG_BYTES)
+    }
+
+    /// Returns the live voter that commits wait for, if it is far behind.
+    fn find_tail_follower(&self, context: &ReplicaContext) -> Option<Member> {
+        // A voter that is down has the lowest rank, and a lossy one the next.
+        let rank_voter = |voter: &Member| {
+            Self::find_live_member(context, voter).map(|_| Self::is_member_reliable(context, voter))
         };
         // Its child would have one complete replica.
         let has_pending_split = || self.build_configuration().unsplit_range != self.header.descriptor.range;
-        let is_third_complete = self.is_known_complete(third.member.id);
-        (self.header.membership.find_role(Role::Outgoing).is_none()
-            && self.has_applied_entry(third.member.id)
-            && self.get_matched_index(id) < raft.get_last_index()
-            && (state == FollowerState::TailGranted || is_far_behind() && !has_pending_split()))
-        .then_some((follower, is_third_complete))
+        let needs_tail = |follower: &&Follower| {
+            let member = &follower.member;
+            member.role != Role::Learner
+                && self.get_matched_index(member.id) < self.raft.get_last_index()
+                && self.iter_third_voters(member).any(|third| rank_voter(third) < rank_voter(member))
+                && (follower.progress.has_tail_grant()
+                    || self.is_far_behind(context, follower) && !has_pending_split())
+        };
+        self.iter_followers().find(needs_tail).map(|follower| follower.member)
     }
 
     /// Whether this replica leads, and each quorum of live members has one that is far behind and takes no tail.
@@ -236,7 +177,7 @@ impl Replica {
 
     /// Grants the tail, and again whenever the follower stops acknowledging it. Returns whether a timer is needed.
     pub(super) fn tick_tail_grant(&mut self, context: &mut ReplicaContext) -> bool {
-        let Some((follower, may_start)) = self.find_tail_follower(context) else {
+        let Some(member) = self.find_tail_follower(context) else {
             let is_granted = |&(id, _): &(ReplicaId, RetryTimer)| {
                 self.find_follower(id).is_some_and(|follower| {
                     follower.progress.has_tail_grant()
@@ -246,31 +187,40 @@ impl Replica {
             self.tail.grant_retry = self.tail.grant_retry.filter(is_granted);
             return false;
         };
-        let (id, now) = (follower.member.id, context.now.monotonic);
+        let (id, now) = (member.id, context.now.monotonic);
         if now < self.tail.send_at {
+            return true;
+        }
+        self.update_held_indexes();
+        if !self.revoke_voter_evidence(context, id) {
             return true;
         }
         let (index, matched_index) = (self.applied.entry.index, self.get_matched_index(id));
         let follower = self.find_follower_mut(id).expect("the follower was just found");
-        let kind = follower.progress.renew_tail_grant(index, matched_index, may_start);
+        let is_stalled = follower.progress.renew_tail_grant(index, matched_index);
         // Each acceptance makes the leader send the entries again, so a repeated grant backs off.
         self.tail.grant_retry.take_if(|(receiver, _)| *receiver != id);
         let (_, timer) = self.tail.grant_retry.get_or_insert((id, RetryTimer::default()));
-        if kind.is_none() {
+        if !is_stalled {
             timer.postpone_attempt(now);
-        }
-        if let Some(kind) = kind.filter(|_| timer.start_due_attempt(now, RETRANSMISSION_INTERVAL)) {
-            let message = match kind {
-                GrantKind::Start => TailMessage::Grant(Box::new(self.build_snapshot_offer(id, 0, 0))),
-                GrantKind::Continuation => {
-                    TailMessage::Continuation { term: self.raft.get_term(), committed: self.applied.entry }
-                }
-            };
-            self.send_tail_message(context, id, message);
+        } else if timer.start_due_attempt(now, RETRANSMISSION_INTERVAL) {
+            self.send_tail_message(context, id, self.build_tail_grant(&member));
         }
         self.tail.send_at = now + RETRANSMISSION_INTERVAL;
-        self.tail.complete_terms.remove(&id);
         true
+    }
+
+    fn build_tail_grant(&self, follower: &Member) -> TailMessage {
+        let Some((entry, header)) = self.find_tail_start(follower) else {
+            return TailMessage::Continuation {
+                term: self.raft.get_term(),
+                committed: self.raft.get_log_base(),
+            };
+        };
+        // An incomplete replica needs only a machine state that is at least as new as its rows.
+        let applied = AppliedState { entry, ..self.applied.clone() };
+        let offer = self.build_snapshot_offer(follower.id, 0, 0);
+        TailMessage::Grant(Box::new(SnapshotOffer { header: header.clone(), applied, ..offer }))
     }
 
     fn handle_tail_acceptance(
@@ -365,6 +315,7 @@ impl Replica {
             history: self.history.clone(),
             archive: self.archive,
             election: std::mem::take(&mut self.election),
+            evidence: std::mem::take(&mut self.evidence),
             snapshot_receiver: self.snapshot_receiver.take(),
             data: self.data.clone(),
             ..Replica::new(context, recovered)
@@ -411,6 +362,7 @@ impl Replica {
                 .take_if(|receiver| receiver.offer.applied.entry.index >= index),
             snapshot_failures: std::mem::take(&mut self.snapshot_failures),
             tail: std::mem::take(&mut self.tail),
+            evidence: std::mem::take(&mut self.evidence),
             data: self.data.clone(),
             ..Replica::new(context, recovered)
         };

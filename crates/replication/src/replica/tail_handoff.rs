@@ -263,8 +263,10 @@ impl Replica {
         if !self.raft.can_copy_entries(tail.previous, &tail.entries) {
             return false;
         }
-        // No leader of the new term has an acknowledgement of the entries that these replace.
-        self.raft.become_follower(self.raft.get_term().max(tail.term) + 1);
+        // No leader of the next term has an acknowledgement of the entries that these replace. If they replace none, that
+        // term would only depose a leader whose first append is still in transit.
+        let is_replacing = self.raft.has_conflicting_entry(tail.previous, &tail.entries);
+        self.raft.become_follower(self.raft.get_term().max(tail.term) + u64::from(is_replacing));
         self.raft.copy_entries(tail.previous, &tail.entries, tail.commit_index)
     }
 }

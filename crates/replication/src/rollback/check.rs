@@ -80,6 +80,10 @@ pub(super) struct RollbackCheck {
     /// Replicas that have sent a message. They may know a later membership.
     pub senders: BTreeSet<ReplicaId>,
     pub query_timers: BTreeMap<ReplicaId, RetryTimer>,
+    /// From members in this zone whose own checks are not complete. They bound nothing, and only support a boot marker.
+    pub provisional_answers: BTreeMap<ReplicaId, (VoterState, Vec<ReportedStart>)>,
+    /// The answers that are being requested again. They remain valid, although their bound may be too high.
+    discarded_answers: BTreeMap<ReplicaId, VoterState>,
 }
 
 /// Returns the members of `rule` that the check of `local_id` needs besides those that `is_known` selects.
@@ -115,8 +119,29 @@ impl RollbackCheck {
 
     /// The members on `node_id` count as silent again: the discarded answer may have had the latest membership.
     pub fn discard_answer(&mut self, node_id: NodeId) {
-        self.states.retain(|id, _| id.get_node_id() != node_id);
+        let discarded = self.states.extract_if(.., |id, _| id.get_node_id() == node_id);
+        self.discarded_answers = discarded.filter(|(id, _)| self.responders.remove(id)).collect();
         self.responders.retain(|id| id.get_node_id() != node_id);
+    }
+
+    /// Takes back the discarded answers of the members that `has_failed` before they could send another.
+    pub fn restore_discarded_answers(&mut self, has_failed: impl Fn(NodeId) -> bool) {
+        for (id, state) in self.discarded_answers.extract_if(.., |id, _| has_failed(id.get_node_id())) {
+            if self.responders.insert(id) {
+                self.states.insert(id, state);
+            }
+        }
+    }
+
+    /// Returns the answers so far, as if the provisional one of `member_id` were final.
+    pub fn include_provisional_answer(&self, member_id: ReplicaId) -> Option<RollbackCheck> {
+        let (state, starts) = self.provisional_answers.get(&member_id)?.clone();
+        let (mut states, mut responders) = (self.states.clone(), self.responders.clone());
+        let mut observed_starts = self.observed_starts.clone();
+        states.insert(member_id, state);
+        responders.insert(member_id);
+        observed_starts.insert(member_id, starts);
+        Some(RollbackCheck { states, responders, observed_starts, ..RollbackCheck::default() })
     }
 
     fn iter_configurations(&self) -> impl Iterator<Item = &Configuration> {

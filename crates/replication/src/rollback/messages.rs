@@ -33,6 +33,16 @@ pub(crate) enum RollbackMessage {
         nonce: u64,
         starts: Tagged<Vec<ReportedStart>>,
     },
+    /// Between a replica and the standby in its zone, before either check is complete. Each needs the other's answer if
+    /// another zone is down. Requires [`Feature::ProvisionalAnswers`].
+    ///
+    /// From the replica, it holds until a copy of that replica passes a check. From the standby, it states that the
+    /// standby is then intact too, and has no `starts`. That lets the replica exclude the first such copy by its boot marker.
+    ProvisionalAnswer {
+        nonce: u64,
+        state: VoterState,
+        starts: Tagged<Vec<ReportedStart>>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +125,13 @@ impl ReplicaContext {
                     check.observed_starts.insert(from, starts.0);
                 }
             }
+            RollbackMessage::ProvisionalAnswer { nonce, state, starts } => {
+                if let Some(check) =
+                    self.rollback.pending_checks.get_mut(&key).filter(|_| nonce == self.rollback.nonce)
+                {
+                    check.provisional_answers.insert(from, (state, starts.0));
+                }
+            }
             RollbackMessage::Delegation(delegated) => self.store_delegated_state(key, from, delegated),
         }
     }
@@ -171,7 +188,12 @@ impl ReplicaContext {
         // The disks of a zone can be restored together, so the state that this one holds is no evidence there.
         if self.may_share_zone(asking_node) {
             let local_key = (shard_id, local.map_or(key.1, LocalVoter::get_replica_id));
-            let Some(bound) = self.rollback.find_bound(local_key) else { return };
+            let Some(bound) = self.rollback.find_bound(local_key) else {
+                if local.is_some() && local_key == key {
+                    self.answer_provisionally(key, from, query.nonce, state);
+                }
+                return;
+            };
             if let Some(check) = self.rollback.completed_checks.get(&local_key) {
                 check.raise_state(&mut state, bound);
             }
@@ -184,6 +206,35 @@ impl ReplicaContext {
             RollbackMessage::Answer { nonce, state, delegated_states }
         };
         self.send_rollback_message(key, from, answer);
+    }
+
+    /// `nonce` is that of the query from `to`.
+    fn answer_provisionally(&mut self, key: ReplicaKey, to: ReplicaId, nonce: u64, state: VoterState) {
+        if !Feature::ProvisionalAnswers.is_enabled(self.cluster_version)
+            || key.1.is_standby() == to.is_standby()
+            || to.get_node_id() == self.node_id
+        {
+            return;
+        }
+        let marker = &self.rollback.marker;
+        let starts = if key.1.is_standby() {
+            let check =
+                self.rollback.pending_checks.get(&key).and_then(|check| check.include_provisional_answer(to));
+            if !check.is_some_and(|check| {
+                check.states[&to].nonce == nonce && marker.is_replica_intact(key, &check)
+            }) {
+                return;
+            }
+            Vec::new()
+        } else {
+            marker.update_starts(|starts| starts.record_view(self.now.monotonic, &self.view));
+            marker.list_starts(key, true, to.get_node_id())
+        };
+        self.send_rollback_message(
+            key,
+            to,
+            RollbackMessage::ProvisionalAnswer { nonce, state, starts: Tagged(starts) },
+        );
     }
 
     /// The map of a restored disk can lack either node.
@@ -223,6 +274,11 @@ impl ReplicaContext {
     ) -> bool {
         let Some(check) = self.rollback.pending_checks.get_mut(&key) else { return false };
         check.states.extend(local_state.map(|state| (key.1, state)));
+        check.restore_discarded_answers(|node_id| {
+            node_id != self.node_id
+                && self.view.find_live_peer(node_id).is_none()
+                && !self.rollback.suspensions.waived_nodes.contains(&node_id)
+        });
         check.accept_delegated_states(&self.rollback.suspensions.confirmed_keys);
         let is_complete = self.rollback.complete_check(self.now.monotonic, key);
         self.send_queries(key);

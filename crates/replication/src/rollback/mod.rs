@@ -282,7 +282,10 @@ impl RollbackChecks {
     /// Returns whether this call has completed the rollback check.
     fn complete_check(&mut self, now: MonotonicTime, key: ReplicaKey) -> bool {
         let check = &self.pending_checks[&key];
-        if !self.is_intact(key) && self.marker.is_replica_intact(key, check) {
+        let is_intact = |check: &RollbackCheck| self.marker.is_replica_intact(key, check);
+        let standby_ids = check.provisional_answers.keys().filter(|id| id.is_standby());
+        let mut extended_checks = standby_ids.filter_map(|&id| check.include_provisional_answer(id));
+        if !self.is_intact(key) && (is_intact(check) || extended_checks.any(|check| is_intact(&check))) {
             let term = check.states.get(&key.1).map_or(0, |state| state.term);
             let reported_log_end = check.states.values().map(|state| state.log_end).max().unwrap_or_default();
             self.bounds.insert(key, Bound { term, is_intact: true, reported_log_end, ..Bound::default() });

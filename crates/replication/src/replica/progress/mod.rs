@@ -15,7 +15,6 @@ use self::lag::Lag;
 use self::latency::AcknowledgementLatency;
 use self::snapshot::SnapshotPhase;
 pub(super) use self::state::FollowerState;
-pub(super) use self::tail_grant::GrantKind;
 use self::tail_grant::TailGrant;
 use crate::consensus::LogProgress;
 
@@ -81,7 +80,7 @@ impl FollowerProgress {
             progress.matched_index <= last_index && retained_index <= Some(last_index),
             "{progress:?} or retained_index {retained_index:?} is above last_index {last_index}"
         );
-        let granted_index = self.tail_grant.as_ref().map(|grant| grant.index);
+        let granted_index = self.find_granted_index();
         assert!(
             last_missed_index.max(granted_index) <= Some(commit_index),
             "last_missed_index {last_missed_index:?} or granted_index {granted_index:?} is above commit_index {commit_index}"

@@ -101,7 +101,7 @@ mod tests {
     #[test]
     fn end_a_tail_grant_only_at_the_granted_index() {
         let mut progress = FollowerProgress::default();
-        progress.renew_tail_grant(COMMIT_INDEX, 0, true);
+        progress.renew_tail_grant(COMMIT_INDEX, 0);
         for (held_index, expected_state) in [(COMMIT_INDEX - 1, TailGranted), (COMMIT_INDEX, InSync)] {
             assert_eq!(progress.end_tail_grant(held_index), expected_state == InSync);
             assert_eq!(progress.get_state(COMMIT_INDEX, BASE_INDEX, COMMIT_INDEX), expected_state);

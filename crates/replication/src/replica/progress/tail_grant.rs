@@ -2,18 +2,9 @@
 
 use super::FollowerProgress;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(in crate::replica) enum GrantKind {
-    /// The follower may replace its log by a new tail.
-    Start,
-    /// The third voter was never known as complete, so only an existing tail is continued.
-    Continuation,
-}
-
 pub(super) struct TailGrant {
-    /// Of the latest grant.
+    /// The leader's applied index at the latest grant. No tail starts beyond it.
     pub index: u64,
-    kind: GrantKind,
     /// Whether the follower receives appends beside its snapshot.
     is_accepted: bool,
     /// At the previous tick on which a grant was due.
@@ -27,6 +18,10 @@ impl FollowerProgress {
         self.tail_grant.is_some()
     }
 
+    pub fn find_granted_index(&self) -> Option<u64> {
+        self.tail_grant.as_ref().map(|grant| grant.index)
+    }
+
     pub fn has_accepted_tail(&self) -> bool {
         self.tail_grant.as_ref().is_some_and(|grant| grant.is_accepted)
     }
@@ -36,24 +31,20 @@ impl FollowerProgress {
         self.tail_grant.as_ref().is_some_and(|grant| grant.is_stalled && grant.matched_index == matched_index)
     }
 
-    /// Call at each interval while commits need the tail after `index`. Returns the grant to send, unless the
-    /// follower's `matched_index` has increased since the previous call.
-    pub fn renew_tail_grant(&mut self, index: u64, matched_index: u64, may_start: bool) -> Option<GrantKind> {
+    /// Call at each interval while commits need a tail, with the applied `index`. Returns whether to send a grant,
+    /// because the follower's `matched_index` has not increased since the previous call.
+    pub fn renew_tail_grant(&mut self, index: u64, matched_index: u64) -> bool {
         let grant = self.tail_grant.get_or_insert(TailGrant {
             index,
-            kind: GrantKind::Continuation,
             is_accepted: false,
             matched_index,
             is_stalled: false,
         });
-        if may_start {
-            grant.kind = GrantKind::Start;
-        }
         grant.is_stalled = std::mem::replace(&mut grant.matched_index, matched_index) == matched_index;
         if grant.is_stalled {
             grant.index = index;
         }
-        grant.is_stalled.then_some(grant.kind)
+        grant.is_stalled
     }
 
     /// Returns false and changes nothing if the follower has no grant.
