@@ -124,6 +124,8 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [A tagged encoding beside the positional one](tagged-encoding.md)
 - [Committing on an incomplete replica](tail.md)
 - [A tail starts at the latest entry that the third zone has](tail-starts.md)
+- [A split beside a missing voter is prepared first](prepared-splits.md)
+- [Outages beside two failures that remain](remaining-outages.md)
 - [Enforcing a workload's environment on one machine](testbed.md)
 - [Named credentials](tenants.md)
 - [An independent trial of tenants, diagnosis, containers and clients](operations-trial.md)

@@ -59,8 +59,8 @@ A voter that lacks the initial entry is not one of them, so the third is.
 **In a joint configuration,** the source and the target are in one zone, and either can be T. The source is safe only while it votes, because it is erased afterwards. So it does not count once `LeaveJoint` is in the log,
 and `LeaveJoint` waits until the target is complete and has every entry up to the latest grant, if another voter has or may need a tail. That also closes an older gap: a tail could commit a whole promotion whose target lacked the tail's start.
 
-**A split** is not proposed while a live voter is far behind. L cannot retract one that T has not acknowledged: a later L cannot tell whether T committed it as the leader. And committing it on a tail is unsafe:
-F's snapshot of the parent replaces the entries from which T would have to derive the child.
+**A split** can be in a tail if it was [prepared](prepared-splits.md). The tail may then start before it, with the earlier header, also if F has given up the child's range already: that state also results from a grant and a later offer.
+Below cluster version 8, no split is proposed while a live voter is far behind. L cannot retract one that T has not acknowledged, because a later L cannot tell whether T committed it as the leader.
 
 ## What remains
 
@@ -68,10 +68,9 @@ F's snapshot of the parent replaces the entries from which T would have to deriv
 |---|---|
 | L reboots at T's failure, and T is waived | Waiting is the only safe answer. In one execution L granted T a tail while F was down, and L's disk was then restored to a state from before. In another it did not. L and F have the same state in both, and in the first, a tail on F leaves the rows only on L. `survive_loss_of_restarted_leader_while_failed_voter_has_a_tail` is the first without the restore |
 | F returns long after T failed, and b fails before F's snapshot or T's rebuild ends | L has dropped the entries after P at its hard memory limit. Standby a has them, but F would have to copy them all before the first commit. Not built |
-| T fails within a round trip of a split's proposal while F is down, and F then returns far behind | Two zones were down at once. The split is uncommitted, as above |
 
 ## Cost
 
-- A shard does not split while one of its voters catches up, and a move beside such a voter needs a live target to end its joint configuration.
+- A move beside a voter that catches up needs a live target to end its joint configuration.
 - The first grant to a voter waits for one log sync. Each election adds a record of about 30 bytes per voter, and so does each pause in the writes of a shard with standbys.
 - While standbys commit, the leader keeps the later entries up to its hard memory limit instead of the soft one.

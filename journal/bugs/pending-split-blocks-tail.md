@@ -6,10 +6,10 @@
 
 **Cause.** The split could not commit, and no tail is granted while the log has one, because the child would have one complete replica.
 
-**Fix.** A leader proposes no split while a live voter is far behind, or has not answered it. [The argument](../tail-starts.md#safety) says why the split is neither retracted nor committed on the tail.
+**Fix.** From cluster version 8, such a split is [prepared](../prepared-splits.md) on two complete voters first, and may then commit on a tail. At earlier versions, it is not proposed while a live voter is far behind.
 
-**Rejected.** A new entry that the complete follower must acknowledge first. It only shortens the window to one round trip.
+**First attempt.** Only that refusal. It ended the outage, but a shard could not split during a catch-up of hours, and the test's own preparatory splits failed.
 
-**Cost.** A shard splits only after its own catch-up.
+**Rejected.** A new entry that the complete follower must acknowledge first, and nothing else. It only shortens the window to one round trip.
 
-**Test.** `stay_writable_when_a_voter_fails_at_each_step_of_a_split_beside_an_incomplete_voter`.
+**Tests.** `stay_writable_when_a_voter_fails_at_each_step_of_a_split_beside_an_incomplete_voter` and `commit_on_tails_when_a_zone_is_lost_gradually_at_each_step_of_a_split`.

@@ -11,4 +11,7 @@ It discarded the leader's answer, and then waited for another.
 
 **Safety.** Any answer since the start of the process bounds what the replica has forgotten. A new one is requested only because the old bound may be too high.
 
-**Test.** `restore_the_bound_when_its_source_fails_before_it_answers_again`.
+**A second cause** remained in 4 of 300 seeds. The voter's first check was that of a learner, which needs no particular member. The repeated check used the latest membership, in which it votes, and so needed the failed leader.
+It is now also complete under the membership of its first completion. That check showed that no later membership existed at the start, so the replica can have forgotten nothing of one. The bound covers the voters of both.
+
+**Tests.** `restore_the_bound_when_its_source_fails_before_it_answers_again` and `await_no_further_voter_when_a_promoted_learner_refreshes_its_bound`.

@@ -79,6 +79,8 @@ pub enum Feature {
     VoterEvidence,
     /// A voter and the standby in its zone answer each other's rollback checks before either is complete.
     ProvisionalAnswers,
+    /// A split commits on standbys or a tail, after two complete voters have acknowledged its preparation.
+    PreparedSplits,
 }
 
 impl Feature {

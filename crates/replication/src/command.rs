@@ -24,6 +24,11 @@ pub(crate) enum Command<'a> {
         child_id: ShardId,
         start: Position,
     },
+    /// Changes nothing. The next entry may be this split. Requires [`zonemeta_protocol::Feature::PreparedSplits`].
+    PrepareSplit {
+        child_id: ShardId,
+        start: Position,
+    },
 }
 
 impl Command<'_> {

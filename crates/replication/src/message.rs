@@ -8,7 +8,7 @@ use crate::log_record::{EntryId, StoredEntry};
 use crate::replica::TailMessage;
 use crate::replica::{RowRequest, SpanRows};
 use crate::replica_rows::ReplicaHeader;
-use crate::rollback::RollbackMessage;
+use crate::rollback::{Configuration, RollbackMessage};
 use crate::snapshot::{SnapshotAcceptance, SnapshotChunk, SnapshotOffer};
 use crate::standby::{StandbyAppend, StandbyResponse};
 
@@ -55,7 +55,7 @@ impl ShardMessage {
             Body::RowResponse(Some(rows)) => 4096 + rows.batch.0.len(),
             Body::SnapshotOffer(offer) => 4096 * (1 + offer.children.len()),
             Body::SnapshotAcceptance(acceptance) => 2048 * acceptance.bases.len(),
-            Body::CreateVoter(_) => 4096,
+            Body::CreateVoter(_) | Body::CreateStandby(_) => 4096,
             Body::SnapshotChunk(chunk) => {
                 chunk.table.blocks.len() + chunk.table.start.len() + chunk.table.end.len()
             }
@@ -144,6 +144,8 @@ pub(crate) enum Body {
         split_entries: Vec<EntryId>,
         range_end: Position,
     },
+    /// Answers the `MissingVoter` of a standby that a child has inherited. Requires [`zonemeta_protocol::Feature::PreparedSplits`].
+    CreateStandby(Box<Configuration>),
 }
 
 /// The raft-rs messages that cross the network. Proposals are not among them: a write is evaluated in one

@@ -100,7 +100,7 @@ impl Service {
                         }
                         return;
                     }
-                    let log_index = replica.propose_split(child_id, start.clone());
+                    let log_index = replica.propose_split(context, child_id, start.clone());
                     self.proposed_split = Some(ProposedSplit { log_index, start: start.clone() });
                 }
                 (Ok(_), _) => replica.resume_standbys(),

@@ -201,8 +201,8 @@ fn commit_on_other_host(cluster: &mut Cluster, moved: NodeId, partner: NodeId) {
     cluster[moved].power_on();
 }
 
-/// The copies commit with the other standby and the returned voter's answer, which keeps no witness of them. With
-/// `moved_count` 1, only the standby is copied, and the voter's original commits with it.
+/// The returned voter keeps no witness of the copies. With `moved_count` 1, only the standby is copied, and commits
+/// with the other zone.
 #[test]
 fn keep_write_of_copies_of_a_voter_and_the_standby_in_its_zone() {
     for moved_count in [1, 2] {
@@ -222,7 +222,10 @@ fn keep_write_of_copies_of_a_voter_and_the_standby_in_its_zone() {
             first_host
         }));
         cluster.run_for(3 * SECOND);
-        cluster.network.isolate_replica(SHARD, if moved_count == 1 { leader } else { absent });
+        if moved_count == 1 {
+            cluster.network.isolate_node(leader);
+            cluster.wait_for_failover(SHARD, leader);
+        }
         cluster.put_value(SHARD, LOWER_KEY, 2);
         power_off_nodes(&mut cluster, &[follower, standbys[1]]);
         [leader, standbys[0], absent].into_iter().for_each(|node_id| cluster[node_id].kill_process());

@@ -51,6 +51,7 @@ mod splits;
 mod standby_elections;
 mod standby_repair;
 mod standby_rollbacks;
+mod standby_splits;
 mod standbys;
 mod tail_starts;
 mod tails;

@@ -118,7 +118,8 @@ fn split_on_one_node() -> (Cluster, [NodeId; 3]) {
     let (mut cluster, [leader, successor, third]) = start_with_lagging_node();
     cluster.is_waiving_nodes = true;
     cluster.submit_split(leader);
-    cluster.wait_for_message(SHARD, Kind::AppendResponse);
+    // The first acknowledgement is that of the split's preparation.
+    (0..2).for_each(|_| cluster.wait_for_message(SHARD, Kind::AppendResponse));
     cluster[successor].power_off();
     cluster.run_for(200 * MILLISECOND);
     assert!(cluster.find_replica(leader, CHILD).is_some());

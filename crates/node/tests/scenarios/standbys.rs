@@ -237,11 +237,12 @@ fn split_during_outage_and_protect_both_halves_again() {
     assert_recovery_without_standbys(&mut cluster);
 }
 
-/// Both halves need the follower only for the commits between the old standbys and the new ones.
+/// At cluster version 7, both halves need the follower for the commits between the old standbys and the new ones.
 #[test]
 fn stay_writable_if_the_follower_fails_just_before_or_soon_after_a_split() {
     let is_writable = |delay_ms: i32| {
-        let Outage { mut cluster, leader, follower, .. } = start_with_standbys(|_| ());
+        let Outage { mut cluster, leader, follower, .. } =
+            start_with_standbys(|settings| settings.initial_cluster_version = 7);
         if delay_ms < 0 {
             cluster[follower].power_off();
             cluster.run_for(delay_ms.unsigned_abs() * MILLISECOND);

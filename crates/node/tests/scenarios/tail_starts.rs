@@ -90,15 +90,50 @@ fn grant_tail_when_the_process_of_the_remaining_complete_voter_restarts_at_the_l
     }
 }
 
+/// Cluster version 7 refuses the split.
 #[test]
 fn stay_writable_when_a_voter_fails_at_each_step_of_a_split_beside_an_incomplete_voter() {
-    for failed_index in [0, 1] {
+    for (version, failed_index) in [(7, 1), (8, 0), (8, 1)] {
+        let mut split_count = 0;
         for delay_ms in 0..12 {
-            let (mut cluster, nodes) = start_with_incomplete_node();
+            let (mut cluster, nodes) = Cluster::start_with(0, |settings| {
+                force_snapshots(settings);
+                settings.initial_cluster_version = version;
+            });
+            let (failed, survivor) = (nodes[failed_index], nodes[1 - failed_index]);
+            cluster.network.hold_packets(|header| header.kind == Kind::SnapshotChunk);
+            restart_after_missed_writes(&mut cluster, nodes[2]);
+            cluster.put_values_on_both_sides(1);
+            cluster.run_for(2 * SECOND);
             cluster.submit_split(nodes[0]);
             cluster.run_for(delay_ms * MILLISECOND);
-            cluster[nodes[failed_index]].power_off();
-            assert_both_halves_writable(&mut cluster, nodes[1 - failed_index]);
+            cluster[failed].power_off();
+            assert_both_halves_writable(&mut cluster, survivor);
+            split_count += usize::from(cluster.find_replica(survivor, CHILD).is_some());
+
+            // The failed voter and the tails have every write.
+            cluster[survivor].power_off();
+            cluster.is_waiving_nodes = true;
+            cluster[failed].power_on();
+            cluster.wait_for_failover(SHARD, survivor);
+            cluster.assert_acknowledged_values();
+        }
+        assert_eq!(split_count > 0, version == 8, "split_count={split_count}");
+    }
+}
+
+#[test]
+fn commit_on_tails_when_a_zone_is_lost_gradually_at_each_step_of_a_split() {
+    for zone in 0..2 {
+        for delay_ms in 0..8 {
+            let Outage { mut cluster, leader, follower, standbys, .. } =
+                start_with_standbys_and_incomplete_voter();
+            cluster.submit_split(leader);
+            cluster.run_for(delay_ms * MILLISECOND);
+            cluster[[leader, follower][zone]].power_off();
+            cluster.run_for(1500 * MILLISECOND);
+            cluster[standbys[zone]].power_off();
+            assert_both_halves_writable(&mut cluster, [follower, leader][zone]);
         }
     }
 }
@@ -156,4 +191,30 @@ fn commit_on_tail_when_the_zone_of_a_move_is_lost_at_each_step_of_the_promotion(
         cluster.wait_for_failover(SHARD, leader);
         cluster.assert_acknowledged_values();
     }
+}
+
+/// The start of the leader's process stands for its memory limit: the log then begins at its latest checkpoint.
+#[test]
+#[should_panic(expected = "the shard waits for a snapshot")]
+fn known_issue_grant_no_tail_after_the_leader_has_dropped_the_entries_of_the_standbys() {
+    let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(|settings| {
+        force_snapshots(settings);
+        (settings.checkpoint_bytes, settings.log.segment_bytes) = (16 << 10, 8 << 10);
+    });
+    cluster.is_waiving_nodes = true;
+    cluster.put_values(SHARD, 30, 2);
+    cluster[follower].power_off();
+    (3..12).for_each(|value| cluster.put_values(SHARD, 30, value));
+    cluster.run_for(2 * SECOND);
+    cluster[leader].kill_process();
+    cluster[leader].power_on();
+    cluster.network.hold_packets(|header| header.kind == Kind::SnapshotChunk);
+    cluster[absent].power_on();
+    cluster.run_for(3 * SECOND);
+    cluster.put_value(SHARD, "key", 1);
+    cluster[standbys[1]].power_off();
+    let request_id = cluster.submit_put(leader, SHARD, "key", 2);
+    cluster.run_for(10 * SECOND);
+    let is_committed = cluster.has_response(request_id) && cluster.wait_for_response(request_id).is_ok();
+    assert!(is_committed, "the shard waits for a snapshot");
 }

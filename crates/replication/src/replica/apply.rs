@@ -35,6 +35,7 @@ impl Replica {
                 break;
             };
             self.applied.entry = entry.id;
+            self.is_split_prepared = matches!(command, Some(Command::PrepareSplit { .. }));
             let Some(command) = command else { continue };
             if command.is_reconfiguration() {
                 self.retain_replaced_header();
@@ -58,6 +59,7 @@ impl Replica {
                 Command::Split { child_id, start } => {
                     self.apply_split(context, &mut batches, child_id, start)?
                 }
+                Command::PrepareSplit { .. } => {}
                 Command::Verify => {
                     self.write_applied_rows(context, &mut batches)?;
                     self.start_digest(context);
@@ -66,6 +68,7 @@ impl Replica {
         }
         self.write_applied_rows(context, &mut batches)?;
         self.raft.set_applied_index(self.applied.entry.index);
+        self.decide_prepared_split();
         Ok(proposal_count)
     }
 

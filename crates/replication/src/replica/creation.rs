@@ -88,7 +88,11 @@ impl Replica {
 
     pub(super) fn handle_missing_voter(&self, context: &mut ReplicaContext, from: ReplicaId) {
         if !self.raft.has_leader() {
-            self.send_body(context, from, Body::CreateVoter(Box::new(self.header.clone())));
+            let body = match from.is_standby() {
+                true => Body::CreateStandby(Box::new(self.build_configuration())),
+                false => Body::CreateVoter(Box::new(self.header.clone())),
+            };
+            self.send_body(context, from, body);
         }
     }
 

@@ -14,6 +14,7 @@ mod invariants;
 mod leadership;
 mod persistence;
 mod preference;
+mod prepared_split;
 mod progress;
 mod quarantine;
 mod quorum_recovery;
@@ -117,6 +118,8 @@ pub struct Replica {
     header_state: HeaderState,
     data: ReplicaData,
     applied: AppliedState,
+    /// Whether the applied entry prepares a split, and is retained.
+    is_split_prepared: bool,
     /// The machine state in `applied` is at least as old as this instant.
     state_received_at: MonotonicTime,
     /// The latest end of the log that the replica has had without leading, and since when.
@@ -172,6 +175,7 @@ impl Replica {
             header,
             header_state: HeaderState::Durable,
             applied,
+            is_split_prepared: false,
             state_received_at: context.now.monotonic,
             received_log_end: (raft.get_log_end(), context.now.monotonic),
             history,
@@ -195,6 +199,7 @@ impl Replica {
             removal_sender: None,
             quarantine: None,
         };
+        replica.is_split_prepared = replica.find_prepared_split(replica.applied.entry.index).is_some();
         // After a snapshot, `vote_state` may hold a vote that is not durable yet.
         if is_in_shared_log {
             replica.write_vote_state(context);
@@ -298,7 +303,7 @@ impl Replica {
             Body::ScrubResponse { scrub_id } => self.handle_scrub_response(from, scrub_id),
             Body::Tail(message) => self.handle_tail_message(context, from, *message)?,
             Body::StandbyResponse(response) => self.handle_standby_response(context, from, response),
-            Body::StandbyAppend(_) => {}
+            Body::StandbyAppend(_) | Body::CreateStandby(_) => {}
             Body::MissingVoter => self.handle_missing_voter(context, from),
             Body::Rollback(_) => unreachable!("ReplicaContext::handle_rollback_check_message takes these"),
             // The worker handles these, because they concern the replica's existence.
@@ -427,6 +432,7 @@ impl Replica {
             | self.retransmit_to_standbys(context)
             | self.tick_snapshots(context)
             | self.tick_tail_grant(context)
+            | self.tick_split_notices(context)
             | self.tick_membership(context)
             | self.tick_transfer(context)
     }

@@ -182,7 +182,7 @@ impl Replica {
     /// Restates the replica in the log. Call only directly after [`Replica::advance`].
     pub fn write_checkpoint(&self, context: &mut ReplicaContext) {
         let (log, index) =
-            (self.raft.get_stored_log(), self.applied.entry.index.max(self.archive.last_index));
+            (self.raft.get_stored_log(), self.get_last_droppable_index().max(self.archive.last_index));
         let applied = EntryId {
             index,
             term: log.find_term(index).expect("the log retains the applied entry and all after it"),
@@ -226,7 +226,7 @@ impl Replica {
         self.iter_followers()
             .filter_map(|follower| follower.progress.find_retained_index())
             .chain(self.row_repair.find_retained_index())
-            .fold(self.applied.entry.index, u64::min)
+            .fold(self.get_last_droppable_index(), u64::min)
     }
 
     /// Returns the memory that retained entries use.
@@ -238,7 +238,7 @@ impl Replica {
     /// drops the entries that follow a snapshot, or the start of a tail.
     pub fn truncate_log(&mut self, is_forced: bool) {
         let index = match is_forced {
-            true => self.applied.entry.index,
+            true => self.get_last_droppable_index(),
             false => self.find_truncation_limit().min(self.find_tail_retention_index().unwrap_or(u64::MAX)),
         };
         self.raft.truncate_prefix(index);

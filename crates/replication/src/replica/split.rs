@@ -108,16 +108,20 @@ impl Replica {
         let is_inside =
             start.is_none_or(|start| descriptor.range.start < *start && *start < descriptor.range.end);
         Ok(is_inside
-            && !self.is_split_blocked_by_tail(context)
+            && self.can_split_beside_missing_voter(context)
             && self.is_membership_settled()
             && self.can_split_without_standbys(context))
     }
 
     /// Requires [`Replica::check_split`] and [`Replica::remove_standbys_for_split`] to allow it.
     /// From now on, the caller serves nothing at or above `start`
-    /// (safety rule 4), and proposes no row changes until the returned index is applied.
-    pub fn propose_split(&mut self, child_id: ShardId, start: Position) -> u64 {
+    /// (safety rule 4), and proposes no row changes until the returned index is applied. While a voter is missing, that entry
+    /// can cancel the split.
+    pub fn propose_split(&mut self, context: &ReplicaContext, child_id: ShardId, start: Position) -> u64 {
         self.resume_standbys();
+        if self.needs_split_preparation(context) {
+            return self.propose_split_preparation(child_id, start);
+        }
         self.propose_command(&Command::Split { child_id, start })
     }
 
@@ -190,7 +194,11 @@ impl Replica {
     /// `split_entries` are committed. Returns whether this replica holds one that it has not applied yet; the
     /// next [`Replica::advance`] then applies it, if it is synced.
     pub(super) fn commit_known_splits(&mut self, split_entries: &[EntryId]) -> bool {
-        let unapplied = split_entries.iter().filter(|entry| entry.index > self.applied.entry.index);
-        self.data.is_complete() && unapplied.rev().any(|&entry| self.raft.commit_known_entry(entry))
+        let applied_index = self.applied.entry.index;
+        let unapplied = split_entries.iter().filter(|entry| entry.index > applied_index);
+        self.data.is_complete()
+            && unapplied
+                .rev()
+                .any(|&entry| self.raft.commit_known_entry(entry) || self.restore_prepared_split(entry))
     }
 }

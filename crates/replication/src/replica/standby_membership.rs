@@ -79,8 +79,8 @@ impl Replica {
             || Self::find_replacement_disk(context, standby).is_some()
     }
 
-    /// A split that committed on standbys would leave the child's rows in one zone, so they leave first, and both halves
-    /// add new ones. Only a zone's outage is worth that interval without protection: a single node is soon rebuilt.
+    /// A shard with standbys splits only during a zone's outage: a single node is soon rebuilt. Before
+    /// [prepared splits](super::prepared_split), they leave first, and both halves add new ones.
     pub(super) fn can_split_without_standbys(&self, context: &ReplicaContext) -> bool {
         let membership = &self.header.membership;
         membership.get_shared_vote().is_none_or(|vote| {
@@ -89,9 +89,10 @@ impl Replica {
         })
     }
 
-    /// Requires [`Replica::check_split`] to allow it. Returns whether the shard has no standbys.
+    /// Requires [`Replica::check_split`] to allow it. Returns whether no standby has to leave.
     pub fn remove_standbys_for_split(&mut self, context: &ReplicaContext) -> bool {
-        let has_standbys = !self.header.membership.standbys.is_empty();
+        let has_standbys =
+            !self.header.membership.standbys.is_empty() && !self.needs_split_preparation(context);
         if has_standbys {
             self.get_standby_search_mut().paused_until = context.now.monotonic + SPLIT_PAUSE_TIMEOUT;
             self.get_standby_search_mut().probe_index = self.raft.propose_empty_entry();

@@ -65,6 +65,12 @@ pub(crate) enum TailMessage {
         term: u64,
         committed: EntryId,
     },
+    /// The leader's state after a split that is in the receiver's tail. Requires [`zonemeta_protocol::Feature::PreparedSplits`].
+    SplitNotice(Box<SnapshotOffer>),
+    /// The sender's range reflects the split at `index`.
+    SplitAcceptance {
+        index: u64,
+    },
 }
 
 /// The state of grants and handoffs.
@@ -73,6 +79,7 @@ pub(super) struct Tail {
     /// By the index of a retained reconfiguration, the header that it has replaced.
     pub replaced_headers: BTreeMap<u64, ReplicaHeader>,
     pub send_at: MonotonicTime,
+    pub split_notice_at: MonotonicTime,
     /// The receiver of the latest grant, and its timer. The backoff lasts until that follower fails or is complete.
     grant_retry: Option<(ReplicaId, RetryTimer)>,
     /// The latest request to each source of a handoff, and its timer.
@@ -103,6 +110,11 @@ impl Replica {
             TailMessage::Acceptance { term, index } => {
                 self.handle_tail_acceptance(context, from, term, index)
             }
+            TailMessage::SplitNotice(offer) => self.handle_split_notice(context, from, &offer)?,
+            TailMessage::SplitAcceptance { index } => self
+                .find_follower_mut(from)
+                .into_iter()
+                .for_each(|follower| follower.progress.record_split_acceptance(index)),
             TailMessage::Share { committed } => {
                 self.raft.commit_known_entry(committed);
                 self.share_tail(context)
@@ -143,15 +155,13 @@ impl Replica {
         let rank_voter = |voter: &Member| {
             Self::find_live_member(context, voter).map(|_| Self::is_member_reliable(context, voter))
         };
-        // Its child would have one complete replica.
-        let has_pending_split = || self.build_configuration().unsplit_range != self.header.descriptor.range;
         let needs_tail = |follower: &&Follower| {
             let member = &follower.member;
             member.role != Role::Learner
                 && self.get_matched_index(member.id) < self.raft.get_last_index()
                 && self.iter_third_voters(member).any(|third| rank_voter(third) < rank_voter(member))
                 && (follower.progress.has_tail_grant()
-                    || self.is_far_behind(context, follower) && !has_pending_split())
+                    || self.is_far_behind(context, follower) && !self.has_unprepared_split())
         };
         self.iter_followers().find(needs_tail).map(|follower| follower.member)
     }
@@ -264,14 +274,18 @@ impl Replica {
         &mut self,
         context: &mut ReplicaContext,
         leader: ReplicaId,
-        offer: SnapshotOffer,
+        mut offer: SnapshotOffer,
     ) -> StorageResult<()> {
         if self.continue_tail(context, leader, offer.term, offer.applied.entry)
             || self.data.is_installing()
             || self.commit_offered_entries(&offer)
-            || offer.header.descriptor.range.end > self.header.descriptor.range.end
         {
             return Ok(());
+        }
+        // The tail starts before a split whose child has its range already.
+        if offer.header.descriptor.range.end > self.header.descriptor.range.end {
+            offer.header.descriptor = self.header.descriptor.clone();
+            offer.header.split_entries = self.header.split_entries.clone();
         }
         self.write_tail_start(context, offer)
     }

@@ -52,9 +52,8 @@ impl Replica {
             .map(|header| header.membership.iter_half(Role::Incoming).map(|voter| voter.id));
         (self.find_voter_evidence(third.id)?.complete_term >= entry.term
             && (index <= matched_index || earlier_ids.eq(current_ids))
-            && header.membership.find_member(follower.id).is_some()
-            && header.descriptor.range == self.header.descriptor.range)
-            .then_some((entry, header))
+            && header.membership.find_member(follower.id).is_some())
+        .then_some((entry, header))
     }
 
     fn has_unapplied_membership_change(&self) -> bool {
@@ -107,8 +106,8 @@ impl Replica {
                     && (state == FollowerState::Unmatched || self.is_far_behind(context, follower)))
     }
 
-    /// A tail takes no split, because the child would have one complete replica. An uncommitted split would therefore
-    /// stop the shard if a complete voter failed.
+    /// A tail takes no split without a [preparation](super::prepared_split). An uncommitted one would therefore stop the
+    /// shard if a complete voter failed.
     pub(super) fn is_split_blocked_by_tail(&self, context: &ReplicaContext) -> bool {
         self.iter_followers().any(|follower| self.may_need_tail(context, follower))
     }

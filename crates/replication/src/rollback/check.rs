@@ -84,6 +84,9 @@ pub(super) struct RollbackCheck {
     pub provisional_answers: BTreeMap<ReplicaId, (VoterState, Vec<ReportedStart>)>,
     /// The answers that are being requested again. They remain valid, although their bound may be too high.
     discarded_answers: BTreeMap<ReplicaId, VoterState>,
+    /// The latest membership when the check was first complete. Later ones arose after the start, so the replica has
+    /// forgotten nothing of them.
+    completed_membership: Option<Membership>,
 }
 
 /// Returns the members of `rule` that the check of `local_id` needs besides those that `is_known` selects.
@@ -119,6 +122,8 @@ impl RollbackCheck {
 
     /// The members on `node_id` count as silent again: the discarded answer may have had the latest membership.
     pub fn discard_answer(&mut self, node_id: NodeId) {
+        let latest = self.find_latest_configuration().map(|latest| latest.membership.clone());
+        self.completed_membership = self.completed_membership.take().or(latest);
         let discarded = self.states.extract_if(.., |id, _| id.get_node_id() == node_id);
         self.discarded_answers = discarded.filter(|(id, _)| self.responders.remove(id)).collect();
         self.responders.retain(|id| id.get_node_id() != node_id);
@@ -209,7 +214,20 @@ impl RollbackCheck {
         suspensions: &SuspensionView,
         is_covered: impl Fn(NodeId) -> bool,
     ) -> Option<Vec<Member>> {
-        let membership = &self.find_latest_configuration()?.membership;
+        let list_members =
+            |membership| self.list_awaited_members(membership, local_id, suspensions, &is_covered);
+        let latest = &self.find_latest_configuration()?.membership;
+        let earlier = self.completed_membership.as_ref().filter(|_| !local_id.is_standby());
+        Some(earlier.map(list_members).filter(Vec::is_empty).unwrap_or_else(|| list_members(latest)))
+    }
+
+    fn list_awaited_members(
+        &self,
+        membership: &Membership,
+        local_id: ReplicaId,
+        suspensions: &SuspensionView,
+        is_covered: impl Fn(NodeId) -> bool,
+    ) -> Vec<Member> {
         // A delegated state omits later changes of the voters, which its voter can have committed with standbys.
         let may_use_delegation = !self.has_silent_quorum(membership, |id| {
             id == local_id || suspensions.waived_nodes.contains(&id.get_node_id())
@@ -229,7 +247,7 @@ impl RollbackCheck {
                     || has_member(rule, local_id) && may_use_coverage && is_covered(node_id)
             }));
         }
-        Some(awaited)
+        awaited
     }
 
     /// Whether every check of `local_id` since the commit of `earlier` has needed a member that `is_selected`.
@@ -280,10 +298,8 @@ impl RollbackCheck {
     pub fn compute_bound(&self, computed_at: MonotonicTime) -> Bound {
         let term = self.states.values().map(|state| state.term).max().unwrap_or(0);
         // A learner's log may end in entries that no voter has.
-        let voters = self
-            .find_latest_configuration()
-            .into_iter()
-            .flat_map(|latest| latest.membership.iter_quorum_members());
+        let latest = self.find_latest_configuration().map(|latest| &latest.membership);
+        let voters = self.completed_membership.iter().chain(latest).flat_map(Membership::iter_quorum_members);
         let log_ends = voters
             .filter_map(|voter| self.states.get_key_value(&voter.id))
             .map(|(id, state)| (state.log_end, id.get_node_id(), state.nonce));
@@ -402,6 +418,30 @@ mod tests {
         check.states.insert(source, state);
         let awaited = check.list_awaited_voters(local, &SuspensionView::default(), |_| false).unwrap();
         assert!(awaited.iter().any(|member| member.id == source));
+    }
+
+    /// The check of the learner on node 4 was complete without node 3.
+    #[test]
+    fn await_no_further_voter_when_a_promoted_learner_refreshes_its_bound() {
+        let (mut membership, disk_id) = (Membership::default(), DiskId(1));
+        let [source, replaced, _] =
+            [1, 2, 3].map(|id| membership.add_member(NodeId(id), disk_id, Role::Voter));
+        let learner = membership.add_member(NodeId(4), disk_id, Role::Learner);
+        let mut check = RollbackCheck::default();
+        let add_answer = |check: &mut RollbackCheck, id, membership: &Membership, commit_index| {
+            let (membership, unsplit_range) = (membership.clone(), PositionRange::default());
+            let configuration =
+                Some(Configuration { commit_index, generation: 1, membership, unsplit_range });
+            check.states.insert(id, VoterState { configuration, ..VoterState::default() });
+            check.responders.insert(id);
+            check.list_awaited_voters(learner, &SuspensionView::default(), |_| false)
+        };
+        add_answer(&mut check, source, &membership, 1);
+        assert_eq!(add_answer(&mut check, replaced, &membership, 1), Some(Vec::new()));
+        check.discard_answer(NodeId(1));
+        membership.apply_change(MembershipChange::EnterJoint { learner, voter: replaced });
+        membership.apply_change(MembershipChange::LeaveJoint);
+        assert_eq!(add_answer(&mut check, source, &membership, 3), Some(Vec::new()));
     }
 
     #[test]

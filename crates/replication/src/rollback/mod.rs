@@ -179,15 +179,19 @@ impl RollbackChecks {
         self.find_bound(key).is_some_and(|bound| bound.is_intact)
     }
 
-    /// A shard that a split created after the process started has no past to forget.
     pub(crate) fn register_replica(&mut self, descriptor: &ShardDescriptor, replica_id: ReplicaId) {
         let key = (descriptor.id, replica_id);
-        let ranges = self.shards_under_check.lock_ranges();
-        if ranges.values().any(|range| is_split_from(&descriptor.range, range)) {
+        self.skip_check_of_new_shard(key, &descriptor.range);
+        if !self.bounds.contains_key(&key) {
+            self.pending_checks.entry(key).or_default();
+        }
+    }
+
+    /// A shard that a split created after the process started has no past to forget. `range` is that of the shard of `key`.
+    pub(crate) fn skip_check_of_new_shard(&mut self, key: ReplicaKey, range: &PositionRange) {
+        if self.shards_under_check.lock_ranges().values().any(|checked| is_split_from(range, checked)) {
             self.pending_checks.remove(&key);
             self.bounds.insert(key, Bound::default());
-        } else if !self.bounds.contains_key(&key) {
-            self.pending_checks.entry(key).or_default();
         }
     }
 

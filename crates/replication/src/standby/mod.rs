@@ -14,7 +14,7 @@ mod voter;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use zonemeta_protocol::{MonotonicTime, NodeId, Position, ShardId, StandbyInspection};
+use zonemeta_protocol::{Feature, MonotonicTime, NodeId, Position, ShardId, StandbyInspection};
 use zonemeta_storage::StorageResult;
 
 pub(crate) use self::messages::{StandbyAppend, StandbyResponse};
@@ -23,7 +23,7 @@ pub use self::voter::{Standby, StandbyHeader};
 use crate::membership::Membership;
 use crate::message::{Body, Kind};
 use crate::retry::MAX_RETRY_INTERVAL;
-use crate::rollback::{LocalVoter, ReplicaKey};
+use crate::rollback::{Configuration, LocalVoter, ReplicaKey};
 use crate::{ReplicaContext, ReplicaId, ShardMessage};
 
 /// The standbys of one worker. A removed one stays as a tombstone, until a later one of its shard replaces it.
@@ -87,23 +87,44 @@ impl Standbys {
         }
     }
 
+    /// Returns `None` unless `configuration` has the standby on this disk.
+    fn create_standby(
+        &mut self,
+        context: &mut ReplicaContext,
+        key @ (shard_id, id): ReplicaKey,
+        configuration: &Configuration,
+    ) -> Option<()> {
+        self.replaced
+            .extend(self.by_shard.insert(shard_id, Standby::create(context, shard_id, id, configuration)?));
+        context.rollback.skip_check_of_new_shard(key, &configuration.unsplit_range);
+        Some(())
+    }
+
     /// Returns the reply, if it depends on the log.
     fn dispatch_message(&mut self, context: &mut ReplicaContext, message: ShardMessage) -> Option<Body> {
         let (shard_id, from, to) = (message.shard_id, message.from, message.to);
-        if let Body::StandbyAppend(append) = &message.body
-            && self.by_shard.get(&shard_id).is_none_or(|standby| standby.get_replica_id() < to)
-        {
-            let Some(configuration) = &append.configuration else {
-                return Some(Body::StandbyResponse(StandbyResponse {
-                    term: append.term,
-                    ..Default::default()
-                }));
-            };
-            self.replaced.extend(
-                self.by_shard.insert(shard_id, Standby::create(context, shard_id, to, configuration)?),
-            );
-            let expires_at = context.now.monotonic + MAX_RETRY_INTERVAL;
-            self.first_appends.insert((shard_id, to), (message.clone(), expires_at));
+        if self.by_shard.get(&shard_id).is_none_or(|standby| standby.get_replica_id() < to) {
+            match &message.body {
+                Body::StandbyAppend(append) => {
+                    let Some(configuration) = &append.configuration else {
+                        let response = StandbyResponse { term: append.term, ..Default::default() };
+                        return Some(Body::StandbyResponse(response));
+                    };
+                    self.create_standby(context, (shard_id, to), configuration)?;
+                    let expires_at = context.now.monotonic + MAX_RETRY_INTERVAL;
+                    self.first_appends.insert((shard_id, to), (message.clone(), expires_at));
+                }
+                Body::CreateStandby(configuration) => {
+                    self.create_standby(context, (shard_id, to), configuration)?
+                }
+                // The first election of a child may need the standbys that it has inherited.
+                _ if message.is_vote_request()
+                    && Feature::PreparedSplits.is_enabled(context.cluster_version) =>
+                {
+                    return Some(Body::MissingVoter);
+                }
+                _ => {}
+            }
         }
         let standby = self.by_shard.get_mut(&shard_id);
         let remaining = context.handle_rollback_check_message(standby.as_deref(), message);

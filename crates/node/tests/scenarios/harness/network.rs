@@ -27,7 +27,7 @@ define_kinds! {
     Fence, Append, AppendResponse, Heartbeat, HeartbeatResponse, PreVote, PreVoteResponse, Vote, VoteResponse,
     ConfirmLeader, LeaderConfirmed, Relay,
     TimeoutNow, CheckLeader, Release, RequestSnapshot, SnapshotOffer, SnapshotChunk, SnapshotAcknowledgement,
-    SnapshotAcceptance, SnapshotEnd, SnapshotRefusal, MissingVoter, CreateVoter, CheckMembership, Removed, Rollback, Tail, StandbyAppend, StandbyResponse,
+    SnapshotAcceptance, SnapshotEnd, SnapshotRefusal, MissingVoter, CreateVoter, CreateStandby, CheckMembership, Removed, Rollback, Tail, StandbyAppend, StandbyResponse,
     RowRequest, RowResponse, ScrubRequest, ScrubResponse, Arbitration, Probe, Fragment, SpaceGrant, Proposal, Request,
     Response
 }

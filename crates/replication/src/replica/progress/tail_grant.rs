@@ -11,6 +11,8 @@ pub(super) struct TailGrant {
     matched_index: u64,
     /// Whether `matched_index` had not increased since the tick before that.
     is_stalled: bool,
+    /// The index of the latest split that the follower's range is known to reflect.
+    accepted_split_index: u64,
 }
 
 impl FollowerProgress {
@@ -20,6 +22,17 @@ impl FollowerProgress {
 
     pub fn find_granted_index(&self) -> Option<u64> {
         self.tail_grant.as_ref().map(|grant| grant.index)
+    }
+
+    /// Whether the follower has a grant, and may still claim the child's range of the split at `split_index`.
+    pub fn needs_split_notice(&self, split_index: u64) -> bool {
+        self.tail_grant.as_ref().is_some_and(|grant| grant.accepted_split_index < split_index)
+    }
+
+    pub fn record_split_acceptance(&mut self, split_index: u64) {
+        if let Some(grant) = &mut self.tail_grant {
+            grant.accepted_split_index = grant.accepted_split_index.max(split_index);
+        }
     }
 
     pub fn has_accepted_tail(&self) -> bool {
@@ -39,6 +52,7 @@ impl FollowerProgress {
             is_accepted: false,
             matched_index,
             is_stalled: false,
+            accepted_split_index: 0,
         });
         grant.is_stalled = std::mem::replace(&mut grant.matched_index, matched_index) == matched_index;
         if grant.is_stalled {
