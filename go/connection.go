@@ -52,6 +52,8 @@ type connection struct {
 	shortAttemptCount int
 	// Since when one of those has waited without any response arriving.
 	silentSince time.Time
+	// Whether an attempt has expired since the latest response. The silence then outlasts that attempt.
+	hasExpiredAttempt bool
 	// Whether the host no longer has the address.
 	isRetired bool
 }
@@ -85,7 +87,7 @@ func (connection *connection) startAttempt(call *call, timeout time.Duration) *a
 	callID := connection.nextCallID
 	connection.nextCallID++
 	if !attempt.isLong {
-		if connection.shortAttemptCount++; connection.shortAttemptCount == 1 {
+		if connection.shortAttemptCount++; connection.shortAttemptCount == 1 && !connection.hasExpiredAttempt {
 			connection.silentSince = attempt.startedAt
 		}
 	}
@@ -158,7 +160,8 @@ func (connection *connection) failAttempt(callID uint64, reason string) {
 func (connection *connection) expireAttempt(callID uint64) {
 	connection.mutex.Lock()
 	attempt := connection.attempts[callID]
-	isSilent := attempt != nil && time.Since(connection.silentSince) >= connection.pool.config.AttemptTimeout/2
+	isSilent := attempt != nil && !connection.pool.isTooShort(attempt) && time.Since(connection.silentSince) >= connection.pool.config.AttemptTimeout/2
+	connection.hasExpiredAttempt = connection.hasExpiredAttempt || (attempt != nil && attempt.isSent)
 	connection.failAttempt(callID, "timed out")
 	connection.mutex.Unlock()
 	// The other attempts then fail over at once.
@@ -223,7 +226,7 @@ func (connection *connection) runChannel() error {
 			return err
 		}
 		connection.mutex.Lock()
-		connection.silentSince = time.Now()
+		connection.silentSince, connection.hasExpiredAttempt = time.Now(), false
 		if attempt := connection.attempts[response.callID]; attempt != nil {
 			result, err := response.getResult(attempt.call.method)
 			connection.finishAttempt(response.callID, result, err, true)
@@ -295,6 +298,6 @@ func (connection *connection) invokeUnary(channel *channel, attempt *attempt, me
 			return
 		}
 	}
-	connection.silentSince = time.Now()
+	connection.silentSince, connection.hasExpiredAttempt = time.Now(), false
 	connection.finishAttempt(attempt.callID, result, answer, true)
 }

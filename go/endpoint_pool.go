@@ -15,7 +15,8 @@ const (
 	// After an endpoint is found unresponsive, a failure leads to no unresponsive one for this long while another remains.
 	probeInterval = 30 * time.Second
 	// Limits the rate of dials to an endpoint that refuses them.
-	minDialInterval = 100 * time.Millisecond
+	minDialInterval      = 100 * time.Millisecond
+	minConclusiveTimeout = 25 * time.Millisecond
 )
 
 // endpoint is one IP address. The pool's mutex guards it.
@@ -122,6 +123,9 @@ func (pool *endpointPool) recordAttempt(target *endpoint, attempt *attempt, hasR
 		pool.areChecksFailing = false
 		return
 	}
+	if pool.isTooShort(attempt) && now.Sub(target.servedAt) < pool.config.AttemptTimeout/2 {
+		return
+	}
 	// A node that is cut off answers only near the end of the timeout.
 	isSlow := now.Sub(attempt.startedAt) >= getMinimum(attempt.timeout, pool.config.AttemptTimeout)/2
 	isUnresponsive := (isSlow || !hasResponse) && !target.servedAt.After(attempt.startedAt)
@@ -134,6 +138,11 @@ func (pool *endpointPool) recordAttempt(target *endpoint, attempt *attempt, hasR
 			pool.startHealthChecks(now)
 		}
 	}
+}
+
+// isTooShort reports whether a healthy endpoint could miss the attempt's timeout, as that of a nearly expired context.
+func (pool *endpointPool) isTooShort(attempt *attempt) bool {
+	return attempt.timeout < getMinimum(minConclusiveTimeout, pool.config.AttemptTimeout)
 }
 
 // getConnection returns nil once the pool is closed.

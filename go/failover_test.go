@@ -216,3 +216,54 @@ func TestApplyTheTimeoutOfABatch(t *testing.T) {
 	results := requireSuccess(client.BatchDeleteObjects(background, request)).Results
 	requireEqual(t, results[0].GetError().GetCode(), "")
 }
+
+// startForwarder returns an endpoint, and a function after which its earlier connections stay open and silent.
+func startForwarder(t *testing.T, address string) (string, func()) {
+	listener := requireSuccess(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	var currentGeneration atomic.Int32
+	copyBytes := func(source, destination net.Conn, generation int32) {
+		defer source.Close()
+		for buffer := make([]byte, 1<<16); ; {
+			size, err := source.Read(buffer)
+			if err != nil {
+				return
+			} else if generation == currentGeneration.Load() {
+				destination.Write(buffer[:size])
+			}
+		}
+	}
+	go func() {
+		for inbound, err := listener.Accept(); err == nil; inbound, err = listener.Accept() {
+			if outbound, err := net.Dial("tcp", address); err == nil {
+				go copyBytes(inbound, outbound, currentGeneration.Load())
+				go copyBytes(outbound, inbound, currentGeneration.Load())
+			}
+		}
+	}()
+	return listener.Addr().String(), func() { currentGeneration.Add(1) }
+}
+
+func TestReplaceASilentConnectionToTheOnlyEndpoint(t *testing.T) {
+	_, endpoints := startFaultyNodes(t, 1)
+	endpoint, dropConnections := startForwarder(t, endpoints[0])
+	client := createClient(t, Config{Endpoints: []string{endpoint}, AttemptTimeout: time.Second})
+	requireSuccess(deleteKey(background, client, "key"))
+	dropConnections()
+	request := &zonemetav1.DeleteObjectRequest{TimeoutMs: proto.Uint64(300)}
+	waitUntil(t, func() bool { return getCode(client.DeleteObject(background, request)) == "" })
+	dropConnections()
+	requireEqual(t, readChanges(createCancelledContext(testTimeout/4), client), "")
+}
+
+func TestKeepAServingEndpointAfterAnAttemptWithAlmostNoTime(t *testing.T) {
+	nodes, endpoints := startFaultyNodes(t, 2)
+	client := createClient(t, Config{Endpoints: endpoints, AttemptTimeout: testTimeout})
+	sortEndpoints(client)
+	requireSuccess(deleteKey(background, client, "key"))
+	nodes[0].isIsolated.Store(true)
+	client.ReadChanges(background, &zonemetav1.ReadChangesRequest{TimeoutMs: proto.Uint64(5)})
+	nodes[0].isIsolated.Store(false)
+	requireSuccess(deleteKey(background, client, "key"))
+	requireEqual(t, nodes[1].requestCount.Load(), 0)
+}

@@ -103,6 +103,7 @@ func (pool *endpointPool) replaceUnhealthyEndpoint(target *endpoint, connection 
 	if connection.channel.checkHealth(ctx) {
 		return
 	}
+	isSilent := ctx.Err() != nil
 	pool.mutex.Lock()
 	if target.servedAt.After(startedAt) || connection.hasFailed() {
 		pool.mutex.Unlock()
@@ -111,13 +112,21 @@ func (pool *endpointPool) replaceUnhealthyEndpoint(target *endpoint, connection 
 	pool.refreshAddresses(target.resolver, maxFailureLookupAge)
 	candidates := shuffleValues(pool.listOtherEndpoints(target))
 	pool.mutex.Unlock()
+	// The network may have lost only this connection.
+	if isSilent {
+		candidates = append([]*endpoint{target}, candidates...)
+	}
 	var checks sync.WaitGroup
 	var replacement sync.Once
 	for _, candidate := range candidates[:getMinimum(len(candidates), healthCheckCount)] {
 		checks.Add(1)
 		go func(candidate *endpoint) {
 			defer checks.Done()
-			if pool.checkEndpoint(candidate) {
+			if !pool.checkEndpoint(candidate) {
+				return
+			} else if candidate == target {
+				pool.abortSilentConnection(connection)
+			} else {
 				replacement.Do(func() {
 					pool.replaceEndpoint(target, candidate)
 					connection.failRepeatableAttempts("it has failed a health check")
@@ -126,6 +135,15 @@ func (pool *endpointPool) replaceUnhealthyEndpoint(target *endpoint, connection 
 		}(candidate)
 	}
 	checks.Wait()
+}
+
+// abortSilentConnection checks again, because the server may only have been paused.
+func (pool *endpointPool) abortSilentConnection(connection *connection) {
+	ctx, cancel := context.WithTimeout(connection.ctx, pool.getMonitorInterval())
+	defer cancel()
+	if !connection.channel.checkHealth(ctx) && ctx.Err() != nil {
+		connection.abortAttempts("only a new connection has answered a health check")
+	}
 }
 
 func (pool *endpointPool) replaceEndpoint(target, healthy *endpoint) {

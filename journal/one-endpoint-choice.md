@@ -42,6 +42,15 @@ Another run had 3.0 s for a feed read at a proxy that was cut off. The proxy nee
 
 **Wrong guess.** The new Rust client seemed to need only a better order of nodes. But its endpoints and the map's nodes are different peers, so it did not know which zone had answered.
 
+## Cost
+
+Three alternating runs before and after, through one proxy with TLS, with the client and the cluster on the same four cores. The ranges overlap.
+
+| Small records | Before | After |
+|---|--:|--:|
+| Go, 1,000 callers: µs per put; per get | 16.8 to 19.6; 12.4 to 13.3 | 17.8 to 19.4; 11.6 to 13.0 |
+| asyncio, 256 tasks: client CPU in µs per put; per get | 51 to 61; 37 to 46 | 48 to 54; 39 to 44 |
+
 ## Limits
 
 - Python checks health on another connection than that of the read. Behind a load balancer, the check can reach a healthy server while the read's is lost. The read then moves at its attempt's timeout.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import os
 import random
 import select
 import socket
@@ -211,3 +212,55 @@ def test_repeat_a_request_until_shortly_before_its_timeout(monkeypatch):
         delays_s.clear()
         repeat_requests([Request({}, is_write=False)], lambda *_: [build_error("retry_later", "")], 10)
         assert 9.6 <= sum(delays_s) < 10
+
+
+class Forwarder:
+    """Forwards TCP connections. Those in `dropped_connections` stay open and silent, as after the loss of a NAT entry."""
+
+    def __init__(self, endpoint, cleanup):
+        self.connections, self.dropped_connections = [], []
+        self.listener = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+        self.endpoint = f"127.0.0.1:{self.listener.getsockname()[1]}"
+        cleanup.callback(self.listener.shutdown, socket.SHUT_RDWR)
+        threading.Thread(target=self.accept_connections, args=(endpoint.split(":"), cleanup), daemon=True).start()
+
+    def accept_connections(self, address, cleanup):
+        with contextlib.suppress(OSError):
+            while True:
+                pair = [*map(cleanup.enter_context, [self.listener.accept()[0], socket.create_connection(address)])]
+                self.connections += pair
+                for ends in (pair, pair[::-1]):
+                    threading.Thread(target=self.copy_bytes, args=ends, daemon=True).start()
+
+    def copy_bytes(self, source, destination):
+        with contextlib.suppress(OSError):
+            while (data := source.recv(1 << 16)) and source not in self.dropped_connections:
+                destination.sendall(data)
+
+
+@pytest.mark.parametrize("transport", ["http", "stream", "asyncio"])
+def test_replace_silent_connections_to_the_only_endpoint(cluster, transport):
+    def is_served():
+        try:
+            if transport == "stream":
+                [result] = client.stream_requests([zonemeta.Get("absent", "key")])
+                raise result
+            call = client.get_object("absent", "key")
+            runner.run(call)
+        except zonemeta.Error as error:
+            return error.code == "no_such_bucket"
+
+    with contextlib.ExitStack() as cleanup:
+        forwarder, runner = Forwarder(cluster.http_addresses[0], cleanup), cleanup.enter_context(asyncio.Runner())
+        if transport == "asyncio":
+            client = zonemeta.AsyncClient([forwarder.endpoint], timeout_s=0.8)
+            cleanup.callback(lambda: runner.run(client.close()))
+        else:
+            client = cleanup.enter_context(zonemeta.Client([forwarder.endpoint], timeout_s=0.8, pool_size=64))
+        wait_until(is_served)
+        if transport == "http":
+            pool = next(iter(client._failover._pools.values()))
+            pool._idle_connections += [(os.getpid(), pool._open_connection(TIMEOUT_S)) for _ in range(60)]
+            wait_until(lambda: len(forwarder.connections) > 2 * 60)
+        forwarder.dropped_connections = forwarder.connections.copy()
+        assert any(is_served() for _ in range(20))

@@ -89,6 +89,8 @@ class CallStream:
         self._has_unsent_calls = asyncio.Event()
         # Since when a call has waited without any response arriving.
         self._silent_since = self.opened_at
+        # Whether a call has expired since the latest response. The silence then outlasts that call.
+        self._has_expired_call = False
         self._task = self._loop.create_task(self._run_stream())
         settings.tasks.add(self._task)
         self._task.add_done_callback(settings.tasks.discard)
@@ -97,7 +99,7 @@ class CallStream:
         """The future gets a body or an `Error` within `timeout_s` and the response margin."""
         call_id, result, now = next(self._call_ids), self._loop.create_future(), time.monotonic()
         timer = self._loop.call_later(timeout_s + self._settings.response_margin_s, self._expire_call, call_id)
-        if not self._calls:
+        if not self._calls and not self._has_expired_call:
             self._silent_since = now
         self._calls[call_id] = PendingCall(operation, body, now, timeout_s, result, timer)
         if self.failure_reason is None:
@@ -139,6 +141,7 @@ class CallStream:
             call.result.set_result(result)
 
     def _expire_call(self, call_id: int) -> None:
+        self._has_expired_call |= self._calls[call_id].is_sent
         self._fail_call(call_id, "timed out")
         # The other calls then fail over at once.
         if self._is_connected and time.monotonic() - self._silent_since >= self._settings.attempt_timeout_s / 2:
@@ -209,4 +212,4 @@ class CallStream:
             self._finish_attempt(
                 response.call_id, decode_result(response, call.operation, call.body), has_response=True
             )
-        self._silent_since = time.monotonic()
+        self._silent_since, self._has_expired_call = time.monotonic(), False

@@ -67,6 +67,9 @@ class ConnectionPool:
     def close(self) -> None:
         """Interrupts no request, and keeps no connection afterwards."""
         self._max_idle_count = 0
+        self._close_idle_connections()
+
+    def _close_idle_connections(self) -> None:
         while connection := self._take_idle_connection():
             connection.close()
 
@@ -111,6 +114,10 @@ class ConnectionPool:
                 raise OSError(f"{CALL_ID_HEADER} is {response.call_id!r}; expected {call_id!r}")
             is_reusable = response.is_complete
             return response
+        except TimeoutError:
+            # If the network has lost them too, each would cost another attempt.
+            self._close_idle_connections()
+            raise
         finally:
             if is_reusable and len(self._idle_connections) < self._max_idle_count:
                 self._idle_connections.append((pid, connection))

@@ -22,7 +22,11 @@ from zonemeta.stream_codec import (
 )
 from zonemeta.transport import MAX_ATTEMPT_TIMEOUT_S
 
-CHANNEL_OPTIONS = (("grpc.max_reconnect_backoff_ms", 1000), ("grpc.enable_http_proxy", 0))
+CHANNEL_OPTIONS = (
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.use_local_subchannel_pool", 1),
+)
 TLS_NAME_OPTION = "grpc.ssl_target_name_override"
 
 
@@ -41,6 +45,8 @@ class GrpcTransport:
             self._credentials = grpc.ssl_channel_credentials(*files)
         self._failover = failover
         self._channels: dict[Peer, grpc.Channel] = {}
+        # The network may have lost the connections to these, so their next attempt gets a new channel.
+        self._silent_peers: set[Peer] = set()
         self._response_margin_s = response_margin_s
         self._codec: StreamCodec | None = None
 
@@ -68,13 +74,18 @@ class GrpcTransport:
         peer_results = [result for result in all_results if getattr(result, "code", None) != "invalid_argument"]
         if peer_results:
             has_response = any(result is not failure for result in peer_results)
+            if not has_response and time.monotonic() >= deadline:
+                self._silent_peers.add(peer)
             self._failover.record_attempt(peer, sent_at, timeout_s, peer_results, has_response)
         return all_results
 
     def _get_channel(self, peer: Peer, timeout_s: float) -> grpc.Channel:
         # A channel may dial at any attempt.
         ip, port = peer.resolve_address(timeout_s)
-        if (channel := self._channels.get(peer)) is None:
+        if (channel := self._channels.get(peer)) is None or peer in self._silent_peers:
+            self._silent_peers = {
+                other for other in self._silent_peers.copy() if other is not peer and not other.is_removed()
+            }
             # The certificate must have the endpoint's host, not the address.
             names = ("grpc.default_authority", peer.resolver.endpoint), (TLS_NAME_OPTION, peer.resolver.host)
             target = f"[{quote(ip, ':')}]:{port}" if ":" in ip else f"{ip}:{port}"
@@ -82,7 +93,7 @@ class GrpcTransport:
                 channel = grpc.insecure_channel(target, CHANNEL_OPTIONS + names)
             else:
                 channel = grpc.secure_channel(target, self._credentials, CHANNEL_OPTIONS + names)
-            # The channel of a removed peer closes when the last thread releases it.
+            # A replaced channel, or that of a removed peer, closes when the last thread releases it.
             kept = {other: value for other, value in self._channels.items() if not other.is_removed()}
             self._channels = kept | {peer: channel}
         return channel
