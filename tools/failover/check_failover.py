@@ -56,11 +56,12 @@ def call_node(cluster, node, operation, **fields):
 
 def find_key_led_by_first_node(cluster):
     """The fault then takes the key's leader too, so the clients that route by themselves must also fail over."""
-    shard_ids = {shard["id"] for shard in cluster.get_shards(1, timeout_ms=10_000) if shard["leader"] == 1}
-    keys = (f"key-{index}" for index in range(1000))
-    return next(
-        key for key in keys if call_node(cluster, 1, "locate_key", bucket="photos", key=key)["shard_id"] in shard_ids
-    )
+    deadline = time.monotonic() + SETUP_TIMEOUT_S
+    for key in (f"key-{index}" for index in itertools.count()):
+        shard_id = call_node(cluster, 1, "locate_key", bucket="photos", key=key)["shard_id"]
+        if any(shard["id"] == shard_id and shard["leader"] == 1 for shard in cluster.get_shards(1) or []):
+            return key
+        assert time.monotonic() < deadline, "node 1 leads no shard of the bucket"
 
 
 def list_loops(directory):
