@@ -10,3 +10,4 @@
 
 **Tests.** `commit_on_tail_when_standby_fails_after_the_voter_of_its_zone`, `keep_entries_of_standbys_in_tail_when_the_zone_of_the_leader_is_wiped`,
 `commit_on_tail_when_the_zone_of_a_move_is_lost_at_each_step_of_the_promotion`, `grant_tail_in_child_that_has_committed_no_entry`, and `zonemeta-simulator --catch-up`.
+The second fails without the fix, but passes if every tail starts at the applied entry, so it does not test the safety of the start.

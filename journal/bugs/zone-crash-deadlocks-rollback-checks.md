@@ -28,3 +28,4 @@ The standby's answer has no starts, so it cannot vouch for A. It is bound to the
 **Cost.** One more round of queries, about 100 ms.
 
 **Tests.** `commit_on_tail_when_the_processes_of_the_leaders_zone_restart`, and for safety `keep_write_of_copies_of_a_voter_and_the_standby_in_its_zone`.
+The second also passes if the standby answers without applying its rule, so no test covers step 2 yet.
