@@ -552,7 +552,10 @@ async fn recover_with_a_named_administrator_within_its_revocation_timeout() {
         )
         .expect_success();
     cluster.wait_for_replication();
-    std::thread::sleep(Duration::from_secs(5));
+    wait_until(|| {
+        let log = fs::read_to_string(cluster.directory.path().join("node-1")).unwrap();
+        if log.contains("named credentials credential_count=2") { Ok(()) } else { Err(log) }
+    });
     cluster.nodes.truncate(1);
     let status = cluster.run_cli("credential-alice", 0, "status");
     assert!(status.stdout.contains("controller"), "{status:?}");

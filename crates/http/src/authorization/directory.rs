@@ -136,8 +136,13 @@ impl CredentialDirectory {
                 return Err(build_reply_error());
             };
             let has_revocation = changes.credentials.iter().any(|credential| credential.grant.is_none());
+            let has_changes = !changes.credentials.is_empty();
             let is_complete = snapshot.apply_changes(changes, requested_at);
+            let credential_count = snapshot.grants.len();
             self.snapshot.store(Arc::new(snapshot));
+            if is_complete && has_changes {
+                tracing::info!(credential_count, "copied changes of the named credentials");
+            }
             if has_revocation {
                 self.revocations.send_replace(());
             }
