@@ -23,8 +23,8 @@ impl Router {
         self.routes.find_effective_route(RouteKey::AnyNode).map_or(Vec::new(), |route| route.members.clone())
     }
 
-    /// Replaces a suspect choice of any node by one in the zone with the latest answer. A client that reaches one zone
-    /// would otherwise wait for silent nodes in a random order.
+    /// Replaces a suspect choice of any node by one in the zone with the latest answer, or else the fewest failures. A
+    /// client that reaches one zone would otherwise wait for silent nodes in a random order.
     pub(super) fn replace_suspect_node(&mut self) {
         if self.get_map().is_none() || self.is_proxied() {
             return;
@@ -34,8 +34,11 @@ impl Router {
             && peers.is_suspect(route.leader)
         {
             let members = route.members.iter().copied().filter(|&peer| !peers.is_suspect(peer));
-            route.leader =
-                members.min_by_key(|&peer| Reverse(peers.get_zone_answer_time(peer))).unwrap_or(route.leader);
+            route.leader = members
+                .min_by_key(|&peer| {
+                    (Reverse(peers.get_zone_answer_time(peer)), peers.get_zone_failure_count(peer))
+                })
+                .unwrap_or(route.leader);
         }
     }
 

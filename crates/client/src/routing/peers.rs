@@ -162,6 +162,10 @@ impl Peers {
         self.zones[self[index].zone_index].answered_at
     }
 
+    pub fn get_zone_failure_count(&self, index: PeerIndex) -> u32 {
+        self.zones[self[index].zone_index].failure_count
+    }
+
     pub fn get_max_distance(&self) -> Duration {
         self.zones.iter().map(|zone| zone.distance.get_distance(Duration::ZERO)).max().unwrap_or_default()
     }

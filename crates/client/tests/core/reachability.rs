@@ -470,3 +470,16 @@ fn avoid_node_that_was_silent_as_seed() {
         harness.take_request(2);
     }
 }
+
+#[test]
+fn try_each_zone_once_if_seed_is_not_in_map() {
+    for seed in 0..50 {
+        let mut harness = start_first_get(seed, &mut build_map(), (1..=18).filter(|node| node % 3 != 1));
+        harness.answer_next(1, Ok(Reply::Map(Arc::new(build_large_map(18)))));
+        let mut nodes = Vec::new();
+        while nodes.last().is_none_or(|node| node % 3 != 1) {
+            nodes.push(harness.wait_for_request().expect("the get has timed out").node);
+        }
+        assert!(nodes.len() <= 3, "seed is {seed}, and the lookups went to {nodes:?}");
+    }
+}
