@@ -31,8 +31,14 @@ pub struct CatalogMemory {
     pub leader_bytes: usize,
     /// In the leaders of all shards together.
     stripe_bytes: usize,
+    /// What `stripe_bytes` would gain if each deleted bucket had a feed. The catalog does not know which have one.
+    deleted_feed_bytes: usize,
     /// The part of `copy_bytes` that holds lifecycle rules.
     pub rule_bytes: usize,
+}
+
+fn has_feed(entry: &CatalogEntry) -> bool {
+    entry.updates.pending.iter().chain([&entry.updates.published]).any(|settings| settings.feed.is_some())
 }
 
 impl CatalogMemory {
@@ -45,7 +51,6 @@ impl CatalogMemory {
             bucket.deletion_attempt % (1 << ERA_SHIFT) > 0
                 || all_settings().any(|settings| settings.generation > 0)
         });
-        let has_feed = all_settings().any(|settings| settings.feed.is_some());
         let history_bytes = entry.deleted.len() * BYTES_PER_DELETED_BUCKET;
         CatalogMemory {
             copy_bytes: COPY_BYTES_PER_NAME
@@ -54,9 +59,21 @@ impl CatalogMemory {
                 + stored.map_or(0, |_| DESCRIPTOR_BYTES),
             leader_bytes: MEMORY_BYTES_PER_NAME - COPY_BYTES_PER_NAME + history_bytes,
             stripe_bytes: stored.map_or(0, |bucket| usize::from(bucket.layout.stripe_count))
-                * (BYTES_PER_STRIPE + usize::from(has_feed) * FEED_BYTES_PER_STRIPE),
+                * (BYTES_PER_STRIPE + usize::from(has_feed(entry)) * FEED_BYTES_PER_STRIPE),
+            deleted_feed_bytes: (entry.deleted.iter())
+                .map(|bucket| {
+                    DESCRIPTOR_BYTES
+                        + usize::from(bucket.layout.stripe_count) * (BYTES_PER_STRIPE + FEED_BYTES_PER_STRIPE)
+                })
+                .sum(),
             rule_bytes,
         }
+    }
+
+    /// Whether a change could soon exceed `max_bytes`.
+    pub fn is_near_limit(&self, node_count: usize, max_bytes: usize) -> bool {
+        let stripe_bytes = self.stripe_bytes + self.deleted_feed_bytes;
+        CatalogMemory { stripe_bytes, ..*self }.compute_max_bytes(node_count) >= max_bytes / 2
     }
 
     /// Returns the memory on one of `node_count` nodes, if that leads the controller and every shard of which it is a voter.
@@ -70,6 +87,7 @@ impl AddAssign for CatalogMemory {
         self.copy_bytes += other.copy_bytes;
         self.leader_bytes += other.leader_bytes;
         self.stripe_bytes += other.stripe_bytes;
+        self.deleted_feed_bytes += other.deleted_feed_bytes;
         self.rule_bytes += other.rule_bytes;
     }
 }
@@ -79,6 +97,7 @@ impl SubAssign for CatalogMemory {
         self.copy_bytes -= other.copy_bytes;
         self.leader_bytes -= other.leader_bytes;
         self.stripe_bytes -= other.stripe_bytes;
+        self.deleted_feed_bytes -= other.deleted_feed_bytes;
         self.rule_bytes -= other.rule_bytes;
     }
 }
@@ -100,6 +119,10 @@ impl CatalogLimit {
         previous: Option<&CatalogEntry>,
         entry: &CatalogEntry,
     ) -> Result<(), Error> {
+        // Only a new feed can add to those that outlive their buckets.
+        if has_feed(entry) && !previous.is_some_and(has_feed) {
+            total.stripe_bytes += total.deleted_feed_bytes;
+        }
         let previous_bytes = total.compute_max_bytes(self.node_count);
         total += CatalogMemory::from_entry(entry);
         total -= previous.map(CatalogMemory::from_entry).unwrap_or_default();

@@ -12,7 +12,7 @@ use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{
     BucketDescriptor, BucketId, BucketLayout, BucketState, BucketStatus, Position, PositionRange,
-    STRIPE_PREFIX_BYTES, codec,
+    STRIPE_PREFIX_BYTES, SharedRules, codec,
 };
 use zonemeta_storage::{RowReader, StorageError, StorageResult, WriteBatchBuilder};
 
@@ -400,6 +400,10 @@ impl ObjectMachine {
         let is_status_changed = merged.status != previous.status;
         self.buckets.may_differ_from_catalog |=
             merged.settings != previous.settings && descriptor.settings.get_era() < catalog_era;
+        if is_status_changed && merged.status.state == BucketState::Deleted {
+            // They would take memory and disk space for good. A recovery that loses the deletion pauses them anyway.
+            merged.settings.lifecycle_rules = SharedRules::EMPTY;
+        }
         if !self.buckets.reconciled.value.is_dead(bucket_id) {
             self.buckets.totals.count_descriptor(&previous, -1);
             self.buckets.totals.count_descriptor(&merged, 1);

@@ -114,3 +114,16 @@ fn keep_a_few_bits_for_each_deleted_bucket() {
         assert_eq!(shard.execute_request(put), Err(Rejection::BucketDeleted));
     }
 }
+
+#[test]
+fn discard_the_rules_of_a_deleted_bucket_whose_feed_remains() {
+    let mut shard = Shard::new();
+    let rule = LifecycleRule { prefix: "p".repeat(1000), expire_after_s: Some(60), ..Default::default() };
+    let feed = Some(FeedSettings { bucket: "photos".into(), retention_s: 60 });
+    let settings =
+        BucketSettings { generation: 1, feed, lifecycle_rules: vec![rule].into(), ..Default::default() };
+    shard.merge_descriptor(LAYOUT, settings.clone().into());
+    shard.merge_descriptor(LAYOUT, BucketStatus { attempt: 1, state: BucketState::Deleted }.into());
+    shard.merge_descriptor(LAYOUT, settings.into());
+    assert!(shard.list_rows(zonemeta_objects::rows::BUCKET_FAMILY).iter().all(|value| value.len() < 1000));
+}

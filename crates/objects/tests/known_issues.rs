@@ -3,7 +3,9 @@
 mod common;
 
 use common::*;
+use zonemeta_objects::rows::BUCKET_FAMILY;
 use zonemeta_protocol::WriteOutcome::Expired;
+use zonemeta_protocol::{BucketId, BucketLayout, BucketSettings, Position};
 
 #[test]
 #[should_panic(expected = "a new request ID is expired")]
@@ -24,4 +26,23 @@ fn known_issue_expire_new_writes_after_clocks_were_ahead_for_longer_than_the_ret
         get_version(answer);
         shard.run_ticks(60);
     }
+}
+
+/// journal/bucket-memory.md has the measurements.
+#[test]
+#[should_panic(expected = "a get waits for another bucket's descriptor")]
+fn known_issue_read_all_descriptors_before_a_new_leader_serves() {
+    let (mut shard, layout) = (Shard::new(), BucketLayout::new(BucketId(8), 1));
+    shard.merge_descriptor(
+        layout,
+        BucketSettings { generation: 1, versioning: true, ..Default::default() }.into(),
+    );
+    // A read of the row fails.
+    let key = [&[BUCKET_FAMILY], &Position::new(layout.get_slot(0), layout.bucket_id, &[]).0[..]].concat();
+    shard.engine.damage_span((key.clone(), [&key[..], &[0]].concat()));
+    shard.change_leader();
+    shard.submit_request(build_get("key"));
+    let is_row_read =
+        std::mem::take(&mut shard.read_jobs).into_iter().any(|job| job(&*shard.engine).is_err());
+    assert!(!is_row_read, "a get waits for another bucket's descriptor");
 }

@@ -97,6 +97,29 @@ fn count_settings_and_stripes_toward_the_memory_of_the_catalog() {
 }
 
 #[test]
+fn count_the_feeds_that_deleted_buckets_may_have_only_against_a_new_feed() {
+    let mut controller = Controller::new(3);
+    controller.machine.limit_catalog_memory(64 << 10, &zonemeta_memory::MemoryAccount::with_limit(0));
+    let build_creation = |name: &str, creation_token, change_retention_s| CreateBucket {
+        name: name.to_owned(),
+        stripe_count: 64,
+        creation_token,
+        options: BucketOptions { change_retention_s, ..Default::default() },
+    };
+    let created_count = (1..100).take_while(|&token| {
+        let Ok(ControlResponse::Entry(entry)) = controller.execute_request(build_creation("job", token, 60))
+        else {
+            return false;
+        };
+        let (bucket_id, settings) = (entry.current.unwrap().layout.bucket_id, entry.updates.pending.unwrap());
+        controller.fetch_entry(FinishBucketUpdate { name: "job".into(), bucket_id, settings });
+        controller.run_deletion("job", bucket_id, true).current.is_none()
+    });
+    assert_eq!(created_count.count(), 7);
+    assert!(controller.fetch_entry(build_creation("other", 100, 0)).current.is_some());
+}
+
+#[test]
 fn check_over_a_hundred_small_deleted_buckets_for_a_purge_in_each_tick() {
     let mut controller = Controller::new(3);
     for name in (0..300).map(|index| format!("job-{index}")) {

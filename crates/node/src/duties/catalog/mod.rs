@@ -65,10 +65,12 @@ impl CatalogCopy {
                 "the bucket catalog exceeds its share of memory_mib; raise that"
             );
         }
-        (size_bytes >= max_bytes / 2).then_some(ControlRequest::ReportCatalogLimit {
-            node_id: worker.context.node_id,
-            max_name_count: max_name_count as u64,
-        })
+        memory.is_near_limit(worker.context.map.nodes.len(), max_bytes).then_some(
+            ControlRequest::ReportCatalogLimit {
+                node_id: worker.context.node_id,
+                max_name_count: max_name_count as u64,
+            },
+        )
     }
 
     /// While the controller is silent, requests the entries of `node_id` that are later than the copy's version.
