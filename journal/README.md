@@ -12,6 +12,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [The load generator](benchmark.md)
 - [The restart of a process must not wait](boot-marker.md)
 - [One descriptor per bucket, and versioning for an existing bucket](bucket-descriptors.md)
+- [Memory and work for each bucket in each shard](bucket-memory.md)
 - [Bulk scans](bulk-scans.md)
 - [Measuring capacity](capacity.md)
 - [Catalog reads at every node](catalog-reads-at-every-node.md)

@@ -40,3 +40,9 @@ def test_accept_puts_after_zone_loss_beside_node_that_had_no_space_for_its_repai
 
 def test_start_with_slow_resolver():
     check_script("faults/start_with_slow_resolver")
+
+
+def test_stay_within_memory_with_the_largest_buckets():
+    check_script(
+        "storage/largest_buckets", "--memory-mib=128", "--stripe-count=2", "--key-count=200", "--split-count=2"
+    )

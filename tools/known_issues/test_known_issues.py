@@ -44,9 +44,9 @@ def run_workload(name, output_directory, *extra_options):
     return json.loads((output_directory / "report.json").read_text())
 
 
-def check_script(name):
+def check_script(name, *arguments):
     namespaces = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
-    exit_status = run_with_timeout([*namespaces, sys.executable, Path(__file__).parent / f"{name}.py"])
+    exit_status = run_with_timeout([*namespaces, sys.executable, Path(__file__).parent / f"{name}.py", *arguments])
     if exit_status == 2:
         pytest.skip("the script's setup failed")
     assert exit_status == 0
