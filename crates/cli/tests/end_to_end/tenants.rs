@@ -494,6 +494,16 @@ async fn separate_the_tenants_of_a_reused_bucket_name() {
                 }
                 assert_eq!(keys, expected_keys, "{fields}");
             }
+            let mut fields = json!({
+                "partition": list_partition(tenant, json!("own")), "volume_ids": [1, 2], "sealed_at": "2020-01-01T00:00:00Z"
+            });
+            let mut keys = std::collections::BTreeSet::new();
+            while fields.get("continuation_token").is_none_or(|token| !token.is_null()) {
+                let page = tenant.call_operation("find_volume_references", fields.clone()).expect_success();
+                keys.extend(get_array(&page["entries"]).iter().map(|entry| get_string(&entry["key"])));
+                fields["continuation_token"] = page["next_continuation_token"].clone();
+            }
+            assert_eq!(Vec::from_iter(keys), expected_keys[..1], "{fields}");
         }
         for name in ["get_object", "delete_object", "locate_key"] {
             first

@@ -23,6 +23,7 @@ impl Caller {
         let (name, directory) = self.credential.as_ref().expect("only a named credential is limited");
         let (grant, started_at) = (directory.find_grant(name)?, Instant::now());
         operation.validate()?;
+        let mut binding = None;
         match operation.find_scope()? {
             _ if grant.has_all_buckets => {}
             Scope::BucketList => return list_buckets(client, &grant, operation, options).await,
@@ -32,6 +33,8 @@ impl Caller {
                     let message = format!("the bucket {:?} of the partition does not exist", bucket.name);
                     return Err(Error::new(ErrorCode::NoSuchBucket, message));
                 }
+                // A partition can also cover the other buckets of its name.
+                binding = grant.bindings.get(&bucket.name).cloned();
             }
             _ => {
                 let Operation::AcknowledgeGarbage { bucket, garbage_ids } = &mut operation else {
@@ -50,6 +53,9 @@ impl Caller {
             Operation::ReadChanges(read) => Some(Partition::decode(&read.partition)?),
             _ => None,
         };
+        if let Some(binding) = binding {
+            operation = Operation::Bound { binding, operation: Box::new(operation) };
+        }
         let options = Options { timeout: options.timeout.saturating_sub(started_at.elapsed()), ..options };
         let output = tokio::select! {
             biased;
