@@ -148,11 +148,15 @@ async fn reject_calls_beyond_the_limit_and_answer_the_others_before_a_stop() {
     assert_eq!(status.metadata().get("zonemeta-error-code").unwrap(), "retry_later");
 }
 
+/// Encoders omit a `call_id` of 0.
 #[tokio::test]
-#[should_panic(expected = "the stream has ended")]
-async fn known_issue_end_stream_at_refused_call_zero() {
-    let mut stream = CallStream::open(&get_shared_cluster().nodes[0].http_address).await;
+async fn answer_refused_call_zero_and_keep_the_stream() {
+    let cluster = get_shared_cluster();
+    let mut stream = CallStream::open(&cluster.nodes[0].http_address).await;
     let oversized = PutObjectRequest { checksum: vec![0; 5 << 20], ..build_put("photos", "key") };
     stream.send_call(0, Request::PutObject(oversized));
-    stream.responses.message().await.expect("the stream has ended");
+    let (call_id, response) = stream.receive_response().await;
+    assert_eq!(call_id, 0);
+    expect_error(response, "invalid_argument");
+    expect_error(stream.execute_call(build_get("absent-bucket", "key")).await, "no_such_bucket");
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::body::{Body, Bytes};
 use futures_util::{Stream, stream};
+use prost::encoding::{WireType, decode_key, decode_varint};
 use zonemeta_protocol::Error;
 
 use super::size_limit::{FRAME_HEADER_BYTES, parse_frame_header};
@@ -11,11 +12,11 @@ use crate::body::{BodyReader, read_chunk, validate_size};
 use crate::budgets::get_budgets;
 use crate::shared_budget::{CallerUsage, Reservation};
 
-/// What is kept of a refused message. Encoders write its ID first.
+/// What is kept of each end of a refused message. Its ID precedes or follows its request.
 const REFUSED_PREFIX_BYTES: usize = 16;
 
 pub(super) struct ReceivedMessage {
-    /// Only the start if `reservation` is an error.
+    /// Can lack the request if `reservation` is an error.
     pub bytes: Bytes,
     pub reservation: Result<Reservation<'static>, Error>,
 }
@@ -76,7 +77,8 @@ impl MessageReader {
         for byte in &mut header {
             *byte = self.read_bytes(1).await?[0];
         }
-        let (mut remaining_bytes, mut bytes) = (parse_frame_header(header)?, Vec::new());
+        let size_bytes = parse_frame_header(header)?;
+        let (mut remaining_bytes, mut bytes) = (size_bytes, Vec::new());
         let size_check = validate_size(remaining_bytes as u64).map_err(|failure| failure.error);
         let mut reservation = size_check.map(|()| budget.create_reservation(&self.caller));
         while remaining_bytes > 0 {
@@ -86,12 +88,30 @@ impl MessageReader {
                 budget.reserve_bytes(&mut reservation, bytes.len() + part.len()).map(|()| reservation)
             });
             bytes.extend_from_slice(&part);
-            if reservation.is_err() {
-                bytes = bytes[..bytes.len().min(REFUSED_PREFIX_BYTES)].to_vec();
+            if reservation.is_err() && bytes.len() > 2 * REFUSED_PREFIX_BYTES {
+                bytes =
+                    [&bytes[..REFUSED_PREFIX_BYTES], &bytes[bytes.len() - REFUSED_PREFIX_BYTES..]].concat();
             }
+        }
+        if reservation.is_err() {
+            bytes = remove_request(&bytes, size_bytes).to_vec();
         }
         Ok(ReceivedMessage { bytes: bytes.into(), reservation })
     }
+}
+
+/// `ends` has the start and the end of a message of `size_bytes`. Returns the bytes that follow its request if that is its
+/// first field, and otherwise the start.
+fn remove_request(ends: &[u8], size_bytes: usize) -> &[u8] {
+    let (prefix, suffix) = ends.split_at(ends.len().min(REFUSED_PREFIX_BYTES));
+    let mut content = prefix;
+    let (Ok((_, WireType::LengthDelimited)), Ok(content_bytes)) =
+        (decode_key(&mut content), decode_varint(&mut content))
+    else {
+        return prefix;
+    };
+    let following_bytes = (size_bytes + content.len() - prefix.len()).saturating_sub(content_bytes as usize);
+    suffix.len().checked_sub(following_bytes).map_or(prefix, |start| &suffix[start..])
 }
 
 #[cfg(test)]
@@ -125,6 +145,17 @@ mod tests {
             for expected in messages {
                 assert_eq!(reader.read_message(budget).await.unwrap().unwrap().bytes, expected);
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn keep_an_id_that_follows_the_request_of_a_refused_message() {
+        for id_field in [&[][..], &[8, 5]] {
+            let mut message = Vec::new();
+            prost::encoding::bytes::encode(4, &vec![8; MAX_REQUEST_BYTES], &mut message);
+            let (mut reader, budget) = build_reader(&encode_frame(&[&message, id_field].concat()), 1000);
+            let message = reader.read_message(budget).await.unwrap().unwrap();
+            assert!(message.reservation.is_err() && message.bytes == id_field, "{:?}", message.bytes);
         }
     }
 

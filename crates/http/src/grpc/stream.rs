@@ -156,11 +156,8 @@ impl<H: StreamHost> CallStream<H> {
     ) -> Result<Option<AdmittedCall>, Error> {
         let ReceivedMessage { bytes, reservation } = message;
         let call_id = iter_fields(&bytes).filter(|&(number, _)| number == CALL_ID_FIELD).last();
-        let call_id = match (call_id.and_then(|(_, mut value)| decode_varint(&mut value).ok()), &reservation)
-        {
-            (None, Err(error)) => return Err(error.clone()),
-            (call_id, _) => call_id.unwrap_or_default(),
-        };
+        // Encoders omit an ID of 0.
+        let call_id = call_id.and_then(|(_, mut value)| decode_varint(&mut value).ok()).unwrap_or_default();
         let (budgets, caller) = (get_budgets(), &self.connection.usage);
         let admission = if !self.host.admit_call() {
             Err(build_overload_error())
