@@ -12,7 +12,10 @@ its current response. The process waits up to 1.5 s for that. No put failed in f
 
 **Cost.** A connection that stays open, such as one with a `Health.Watch` stream, delays the exit by 1.5 s.
 
-**Limits.** A request that outlasts those 1.5 s, or the 8 s of the whole stop, is still reset. An HTTP/1 request that crosses the close of an idle
+**Requests that outlasted those 1.5 s** were still reset, such as every waiting `read_changes`. After 1 s, each thread's client now ends its operations as their timeouts would, so a write's error has its
+request ID. A drain that is unfinished after 6.5 s overlaps the closing, which it used to displace.
+
+**Limits.** A request whose body has not arrived after 1.5 s is reset without being executed. An HTTP/1 request that crosses the close of an idle
 connection fails without being executed.
 
-**Test.** `answer_started_request_and_send_goaway_before_exit`.
+**Tests.** `answer_started_request_and_send_goaway_before_exit`, `answer_the_calls_that_outlast_a_graceful_stop`.

@@ -41,11 +41,7 @@ pub async fn print_changes(session: &Session, arguments: ChangesArguments) -> Re
     request.partition = predecessor_partitions.pop().context("the listing has no partition")?;
     for partition in predecessor_partitions {
         let predecessor_request = ReadChanges { partition, ..request.clone() };
-        if let Some(cursor) = &request.cursor {
-            // Only a cursor of this partition reaches itself.
-            if !session.client.follow_changes(predecessor_request.clone()).has_reached_cursor(cursor) {
-                continue;
-            }
+        if request.cursor.is_some() {
             // With a start time, the later buckets report their gaps.
             (request.cursor, request.start_time) = (None, Some(Timestamp(0)));
         }
@@ -69,7 +65,11 @@ async fn list_feed_partitions(
     request: &ReadChanges,
 ) -> Result<Vec<String>> {
     let options = session.timeout.map_or_else(Options::default, Options::with_timeout);
-    let operation = Operation::ListFeedPartitions { bucket, start_time: request.start_time };
+    let operation = Operation::ListFeedPartitions {
+        bucket,
+        start_time: request.start_time,
+        cursor: request.cursor.clone(),
+    };
     match session.client.execute(operation, options).await {
         Ok(Output::Partitions(partitions)) => Ok(partitions),
         Ok(output) => unreachable!("ListFeedPartitions returned {output:?}"),

@@ -16,10 +16,11 @@ impl BucketShares {
         BucketShares(Box::new([0; 256]))
     }
 
-    /// Returns the index of the share that `operation` counts toward. Operations without a bucket have one together.
+    /// Returns the index of the share that `operation` counts toward. A bucket's partitions have one of their own, and the other
+    /// operations without a bucket have one together.
     pub fn compute_index(operation: &Operation) -> u8 {
         let mut hasher = DefaultHasher::new();
-        operation.get_target().get_bucket().hash(&mut hasher);
+        (operation.get_target().get_bucket(), operation.decode_partition_bucket()).hash(&mut hasher);
         hasher.finish() as u8
     }
 

@@ -10,6 +10,7 @@ use zonemeta_protocol::{CatalogEntry, CatalogQuery, Reply, RequestBody};
 use crate::bucket_cache::BucketCache;
 use crate::keys::{CallKey, LookupKey, OperationKey, Source};
 use crate::listing::repetition::RepetitionCounts;
+use crate::poll_schedule::PollSchedule;
 use crate::routing::call::{CallRequest, Owner};
 use crate::routing::router::Router;
 
@@ -37,6 +38,7 @@ pub(crate) struct Buckets {
     /// The estimated size of the filter calls of all garbage listings, beyond each listing's own allowance.
     pub filter_bytes: Arc<std::sync::atomic::AtomicUsize>,
     pub repetition_counts: RepetitionCounts,
+    pub poll_schedule: PollSchedule,
     /// The lookups that found a bucket since the latest pass over the catalog ended.
     miss_count: usize,
     /// The last name of the current pass so far.

@@ -11,7 +11,7 @@ use zonemeta_protocol::{
 
 use crate::buckets::Buckets;
 use crate::effects::{ConnectionId, Disconnect, Effect, OperationId, Timer};
-use crate::errors::build_retry_later;
+use crate::errors::{build_outcome_unknown, build_retry_later};
 use crate::keys::{LookupKey, OperationKey, Source};
 use crate::operation_memory::{Charge, MemoryCounter, estimate_kept_bytes};
 use crate::options::{CoreSettings, Options, RetryPolicy};
@@ -21,6 +21,7 @@ use crate::routing::router::Router;
 use crate::shared_reads::{SharedRead, SharedReads};
 use crate::tasks::context::{Context, Progress, Wait};
 use crate::tasks::event::Event;
+use crate::tasks::forward::take_request_id;
 use crate::tasks::replies::expect_entry;
 use crate::tasks::task::Task;
 use crate::validation::validate_operation;
@@ -29,6 +30,7 @@ struct RunningOperation {
     task: Task,
     progress: Progress,
     charge: Charge,
+    is_read: bool,
     shared_read: Option<SharedRead>,
 }
 
@@ -44,6 +46,7 @@ pub struct ClientCore {
     map_waiters: Vec<OperationKey>,
     shared_reads: SharedReads,
     memory: MemoryCounter,
+    is_stopped: bool,
 }
 
 impl ClientCore {
@@ -56,6 +59,7 @@ impl ClientCore {
             map_waiters: Vec::new(),
             shared_reads: SharedReads::default(),
             memory: MemoryCounter::new(&settings),
+            is_stopped: false,
         }
     }
 
@@ -78,7 +82,9 @@ impl ClientCore {
             Operation::Bound { binding, operation } => (*operation, Some(binding)),
             operation => (operation, None),
         };
-        let validation = validate_operation(&operation, &options);
+        let validation =
+            if self.is_stopped { Err(build_stop_error()) } else { validate_operation(&operation, &options) };
+        let is_read = operation.is_read();
         let (charge, has_room) = self.memory.charge_operation(&operation, is_forwarded);
         let shared_read = SharedRead::from_operation(&operation).filter(|_| self.get_map().is_some());
         let mut task = Task::new(operation, &mut self.router);
@@ -86,7 +92,7 @@ impl ClientCore {
             task.keep_record_packed();
         }
         let progress = Progress::new(options, binding, now.monotonic);
-        let key = self.operations.insert(RunningOperation { task, progress, charge, shared_read });
+        let key = self.operations.insert(RunningOperation { task, progress, charge, is_read, shared_read });
         match validation.and_then(|()| self.admit_operation(key, has_room)) {
             Err(error) => self.finish_operation(key, Err(error)),
             Ok(()) if shared_read.is_some_and(|read| !self.shared_reads.start_or_wait(read, key)) => {
@@ -104,16 +110,36 @@ impl ClientCore {
 
     /// Other kinds of operation continue: an interrupted `DeleteBucket`, for example, would leave its bucket fenced.
     pub(crate) fn cancel_operation(&mut self, key: OperationKey) {
-        if let Some(
-            Task::Forward(_) | Task::Object(_) | Task::List(_) | Task::ListGarbage(_) | Task::Acknowledge(_),
-        ) = self.operations.get(key).map(|operation| &operation.task)
-        {
+        if self.operations.get(key).is_some_and(|operation| {
+            (operation.is_read && operation.shared_read.is_none())
+                || matches!(operation.task, Task::Forward(_) | Task::Object(_) | Task::Acknowledge(_))
+        }) {
             self.finish_operation(
                 key,
                 Err(Error::new(ErrorCode::OutcomeUnknown, "the operation was cancelled")),
             );
             self.dispatch_results();
         }
+    }
+
+    /// Ends every operation as its timeout would, and refuses all later ones. For a process that is about to exit.
+    pub fn stop_operations(&mut self, now: Now) {
+        self.router.set_time(now);
+        self.is_stopped = true;
+        let has_map = self.get_map().is_some();
+        for key in Vec::from_iter(self.operations.keys()) {
+            let Some(RunningOperation { task, is_read, .. }) = self.operations.get_mut(key) else { continue };
+            let error = match task {
+                _ if *is_read || !has_map => build_stop_error(),
+                Task::Object(task) => task.convert_interruption(build_stop_error()),
+                Task::Forward(operation) => {
+                    build_outcome_unknown(&build_stop_error(), take_request_id(operation))
+                }
+                _ => build_outcome_unknown(&build_stop_error(), None),
+            };
+            self.finish_operation(key, Err(error));
+        }
+        self.dispatch_results();
     }
 
     /// Reports how long an input waited for the host's processor. Such delay does not count as congestion, because
@@ -224,7 +250,7 @@ impl ClientCore {
         self.deliver_event(key, Event::CallFinished { tag, result });
         if kept_bytes > 0
             && let Some(operation) = self.operations.get_mut(key)
-            && let Task::List(_) | Task::ListGarbage(_) | Task::PartitionGarbage(_) = operation.task
+            && operation.task.is_charged_for_replies()
             && let has_room = self.memory.charge_reply(&mut operation.charge, kept_bytes)
             && let Err(error) = self.admit_operation(key, has_room)
         {
@@ -342,6 +368,10 @@ impl ClientCore {
             self.buckets.record_miss(&mut self.router);
         }
     }
+}
+
+fn build_stop_error() -> Error {
+    build_retry_later("this server is stopping".into(), None)
 }
 
 fn parse_lookup_reply(source: Source, reply: Result<Reply, Failure>) -> Result<CatalogEntry, Error> {

@@ -102,6 +102,14 @@ impl Client {
         });
     }
 
+    /// See [`crate::ClientCore::stop_operations`].
+    pub fn stop_operations(&self) {
+        self.forward_operations(|Forwarder { driver, now }| {
+            driver.core.stop_operations(*now);
+            driver.apply_effects(*now);
+        });
+    }
+
     /// Lets requests wait for each other as if every node had asked for at least `interval_ms`.
     pub fn set_min_request_interval(&self, interval_ms: u8) {
         self.forward_operations(|forwarder| forwarder.driver.connections.min_interval_ms = interval_ms);

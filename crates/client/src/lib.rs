@@ -26,6 +26,7 @@ mod operation_label;
 mod operation_memory;
 mod operations;
 mod options;
+mod poll_schedule;
 mod prefetch;
 mod ready_queue;
 #[doc(hidden)]

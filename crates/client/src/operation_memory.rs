@@ -34,7 +34,7 @@ pub(crate) struct MemoryCounter {
 pub(crate) fn estimate_kept_bytes(reply: &Reply) -> usize {
     match reply {
         Reply::Scan(scan) => scan.entries.iter().map(ListEntry::estimate_content_bytes).sum(),
-        Reply::BulkPage(_) => reply.estimate_read_bytes(),
+        Reply::BulkPage(_) | Reply::ChangeLog(_) => reply.estimate_read_bytes(),
         _ => 0,
     }
 }

@@ -3,11 +3,12 @@
 //! The size of a result is unknown until it arrives, so a call reserves an upper bound. One bucket can hold only a
 //! part of the budget, and its other calls wait behind it, not in front of other buckets.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 use zonemeta_memory::{MemoryAccount, Reservation};
 use zonemeta_protocol::limits::validate_bucket_name;
@@ -33,6 +34,8 @@ pub(crate) const REQUEST_COPY_COUNT: usize = 3;
 const POOL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// No bucket has this name, so no other call waits behind `list_buckets`.
 const CATALOG_BUDGET_NAME: &str = "/";
+/// Precedes a bucket's name for the calls on its partitions, so that no write waits behind a consumer or a scan.
+const PARTITION_BUDGET_PREFIX: &str = "partition/";
 
 pub(crate) struct CallMemory {
     max_bucket_bytes: usize,
@@ -45,6 +48,8 @@ pub(crate) struct CallMemory {
     queue: Arc<tokio::sync::Mutex<()>>,
     call_finished: Notify,
     waiting: Semaphore,
+    /// The calls on the partitions of all buckets leave one share to the others.
+    partition_budget: Semaphore,
     /// Lets one `get_status` run outside the budgets, which the calls to unavailable shards keep full.
     status_permit: Arc<Semaphore>,
     buckets: Mutex<HashMap<String, Weak<Semaphore>>>,
@@ -60,7 +65,7 @@ impl RetryFilter {
     pub fn record_reservation(&self, body_bytes: usize, call: &Call, is_refused: bool) {
         if body_bytes >= MIN_REFUSED_RETRY_BYTES {
             let operation = is_refused.then(|| call.iter_operations().last()).flatten();
-            let bucket = operation.map(|operation| truncate_text(get_budget_name(operation)).to_string());
+            let bucket = operation.map(|operation| truncate_text(&get_budget_name(operation)).to_string());
             *self.0.lock().unwrap() = bucket.map(|bucket| (bucket, MAX_UNPARSED_RETRY_COUNT));
         }
     }
@@ -90,6 +95,7 @@ fn contains_string(body: &[u8], text: &str) -> bool {
 pub(crate) struct CallReservation<'a> {
     /// The bucket's share, or the permit of `get_status`.
     _permit: Option<OwnedSemaphorePermit>,
+    _partition_permit: Option<SemaphorePermit<'a>>,
     _parsed: Option<Reservation<&'a MemoryAccount>>,
     running: Option<(Reservation<&'a MemoryAccount>, &'a Notify)>,
 }
@@ -115,6 +121,7 @@ impl CallMemory {
             queue: Arc::default(),
             call_finished: Notify::new(),
             waiting: Semaphore::new(max_waiting_bytes),
+            partition_budget: Semaphore::new((BUCKET_SHARE_COUNT - 1) * max_bucket_bytes),
             status_permit: Arc::new(Semaphore::new(1)),
             buckets: Mutex::default(),
         }
@@ -157,10 +164,9 @@ impl CallMemory {
         call: &Call,
         timeout: &mut Duration,
     ) -> Result<CallReservation<'_>, Error> {
-        let (mut bucket, mut request_bytes, mut size_bytes) = ("", 0, 0);
+        let (mut request_bytes, mut size_bytes) = (0, 0);
         for operation in call.iter_operations() {
             let memory = operation.estimate_memory();
-            bucket = get_budget_name(operation);
             request_bytes += size_of::<Operation>() + memory.request_bytes;
             size_bytes += OperationMemory::MAX_OVERHEAD_BYTES
                 + REQUEST_COPY_COUNT * memory.request_bytes
@@ -172,15 +178,20 @@ impl CallMemory {
         if matches!(call.iter_operations().next(), Some(Operation::GetStatus))
             && let Ok(permit) = self.status_permit.clone().try_acquire_owned()
         {
-            return Ok(CallReservation { _permit: Some(permit), _parsed: None, running: None });
+            return Ok(CallReservation {
+                _permit: Some(permit),
+                _partition_permit: None,
+                _parsed: None,
+                running: None,
+            });
         }
         // Boxed, so that the futures of small calls stay small.
-        Box::pin(self.acquire_permits(bucket, request_bytes, size_bytes, timeout)).await
+        Box::pin(self.acquire_permits(call, request_bytes, size_bytes, timeout)).await
     }
 
     async fn acquire_permits(
         &self,
-        bucket: &str,
+        call: &Call,
         request_bytes: usize,
         size_bytes: usize,
         timeout: &mut Duration,
@@ -188,11 +199,15 @@ impl CallMemory {
         let (start_time, size_bytes) = (Instant::now(), size_bytes.min(self.max_bucket_bytes));
         let [mut parsed, mut running] = [&self.parsed, &self.running].map(Reservation::new);
         parsed.set_size(request_bytes);
-        let bucket_budget = self.get_bucket_budget(bucket);
+        let operation = call.iter_operations().last().expect("a call without operations needs no memory");
+        let bucket_budget = self.get_bucket_budget(&get_budget_name(operation));
+        let partition_bytes = if operation.get_partition().is_some() { size_bytes as u32 } else { 0 };
         // The calls of other buckets may keep `waiting` full.
         let is_only_call = Arc::strong_count(&bucket_budget) == 1;
         let mut permit = bucket_budget.clone().try_acquire_many_owned(size_bytes as u32).ok();
-        if permit.is_none() || self.has_queued_call() || !running.try_set_size(size_bytes) {
+        let mut partition_permit =
+            permit.as_ref().and_then(|_| self.partition_budget.try_acquire_many(partition_bytes).ok());
+        if partition_permit.is_none() || self.has_queued_call() || !running.try_set_size(size_bytes) {
             // A request above `max_waiting_bytes` can wait while no other does.
             let waiting = self.waiting.try_acquire_many(request_bytes.min(self.max_waiting_bytes) as u32);
             if waiting.is_err() && (!is_only_call || self.is_request_limit_reached()) {
@@ -201,6 +216,9 @@ impl CallMemory {
             let wait = async {
                 if permit.is_none() {
                     permit = bucket_budget.acquire_many_owned(size_bytes as u32).await.ok();
+                }
+                if partition_permit.is_none() {
+                    partition_permit = self.partition_budget.acquire_many(partition_bytes).await.ok();
                 }
                 let _turn = self.queue.clone().lock_owned().await;
                 while !running.try_set_size(size_bytes) {
@@ -215,6 +233,7 @@ impl CallMemory {
         *timeout = timeout.saturating_sub(start_time.elapsed());
         Ok(CallReservation {
             _permit: permit,
+            _partition_permit: partition_permit,
             _parsed: Some(parsed),
             running: Some((running, &self.call_finished)),
         })
@@ -240,10 +259,14 @@ impl CallMemory {
     }
 }
 
-fn get_budget_name(operation: &Operation) -> &str {
+fn get_budget_name(operation: &Operation) -> Cow<'_, str> {
     match operation.get_target() {
-        Target::Catalog => CATALOG_BUDGET_NAME,
-        target => target.get_bucket().unwrap_or_default(),
+        Target::Catalog => CATALOG_BUDGET_NAME.into(),
+        _ if operation.get_partition().is_some() => {
+            format!("{PARTITION_BUDGET_PREFIX}{}", operation.decode_partition_bucket().unwrap_or_default())
+                .into()
+        }
+        target => target.get_bucket().unwrap_or_default().into(),
     }
 }
 
@@ -252,7 +275,7 @@ mod tests {
     use std::task::{Context, Poll, Waker};
 
     use zonemeta_memory::{MemoryClass, MemoryPool};
-    use zonemeta_protocol::ListGarbage;
+    use zonemeta_protocol::{BucketId, BucketLayout, ListGarbage, Partition, PartitionBucket, ReadChanges};
 
     use super::*;
 
@@ -304,6 +327,27 @@ mod tests {
         assert_eq!(reserve_status().await.unwrap_err().code, ErrorCode::RetryLater);
         drop(first);
         assert!(reserve_status().await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn admit_other_partitions_and_all_batches_beside_the_consumers_of_a_bucket() {
+        let memory = build_memory(20 << 20);
+        let reserve_page = async |name: &str| {
+            let layout = BucketLayout::new(BucketId(1), 1);
+            let partition = Partition::new(Some(PartitionBucket { name: name.into(), layout })).encode();
+            let call =
+                Operation::ReadChanges(Box::new(ReadChanges { partition, ..Default::default() })).into();
+            memory.reserve_memory(&call, &mut Duration::from_secs(1)).await
+        };
+        let mut reservations = Vec::new();
+        for (bucket, is_admitted) in
+            [("first", true), ("first", false), ("second", true), ("third", true), ("fourth", false)]
+        {
+            reservations.push(reserve_page(bucket).await);
+            assert_eq!(reservations.last().unwrap().is_ok(), is_admitted, "bucket={bucket}");
+        }
+        let get = Operation::GetObject { bucket: "first".into(), key: "key".into() };
+        memory.reserve_memory(&Call::Batch(vec![Ok(get); 1000]), &mut Duration::from_secs(1)).await.unwrap();
     }
 
     /// Returns the bucket's field in JSON and in Protocol Buffers, each padded to the size of a batch.

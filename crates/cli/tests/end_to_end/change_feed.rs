@@ -5,6 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use serde_json::{Value, json};
 use zonemeta_client::{Client, ClientConfig};
 use zonemeta_http::proto::ReadChangesRequest;
@@ -236,4 +237,30 @@ fn print_the_changes_of_every_bucket_of_a_name_in_order() {
     assert_eq!(run_command(&format!("--start-time {start_time}")).0, "bbccdd");
     assert_eq!(run_command(&format!("--cursor {cursor}")).0, "bccdd");
     assert_eq!(run_command(&format!("--cursor {last_cursor}")).0, "");
+}
+
+/// Their reservations would exceed the largest share of a bucket.
+#[tokio::test]
+async fn read_partitions_beside_hundreds_of_idle_consumers() {
+    let cluster = DevCluster::start(3);
+    let client = cluster.connect_http(0);
+    let [idle_partition, partition] = [(); 2].map(|()| create_bucket(&client, 3600).1);
+    let mut grpc_client = MetadataClient::new(connect_channel(&cluster).await);
+    let request = ReadChangesRequest { partition: get_string(&idle_partition), ..Default::default() };
+    let waiting_request = ReadChangesRequest { wait_ms: Some(60_000), ..request.clone() };
+    let mut consumers = FuturesUnordered::from_iter((0..300).map(|_| {
+        let (mut grpc_client, request) = (grpc_client.clone(), waiting_request.clone());
+        async move { grpc_client.read_changes(request).await }
+    }));
+    let read_pages = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        for partition in [get_string(&partition), get_string(&idle_partition)] {
+            let request = ReadChangesRequest { partition, timeout_ms: Some(40_000), ..request.clone() };
+            grpc_client.read_changes(request).await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = read_pages => {}
+        result = consumers.next() => panic!("a consumer has stopped waiting: {result:?}"),
+    }
 }

@@ -160,3 +160,24 @@ async fn answer_refused_call_zero_and_keep_the_stream() {
     expect_error(response, "invalid_argument");
     expect_error(stream.execute_call(build_get("absent-bucket", "key")).await, "no_such_bucket");
 }
+
+#[tokio::test]
+async fn answer_the_calls_that_outlast_a_graceful_stop() {
+    let cluster = DevCluster::start(3);
+    let (bucket, proxy) = (cluster.connect_http(0).create_bucket(), Proxy::start(&cluster));
+    let mut stream = CallStream::open(&proxy.http_address).await;
+    expect_error(stream.execute_call(build_get(&bucket, "key")).await, "no_such_key");
+    for node in &cluster.nodes {
+        send_signal(node.pid, Signal::STOP);
+        wait_for_thread_states(node.pid, 'T');
+    }
+    stream.send_call(1, build_get(&bucket, "key"));
+    stream.send_call(2, Request::PutObject(build_put(&bucket, "key")));
+    // This answer shows that the proxy has read the earlier calls.
+    expect_error(stream.execute_call(build_get("", "key")).await, "invalid_argument");
+    send_signal(proxy.process.0.id(), Signal::TERM);
+    let mut responses = BTreeMap::from([stream.receive_response().await, stream.receive_response().await]);
+    expect_error(responses.remove(&1).unwrap(), "retry_later");
+    let Response::Error(error) = &responses[&2] else { panic!("{responses:?}") };
+    assert!(error.code == "outcome_unknown" && error.request_id.is_some(), "{error:?}");
+}

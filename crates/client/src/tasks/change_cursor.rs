@@ -147,6 +147,10 @@ impl ChangeCursor {
     }
 }
 
+pub(super) fn is_valid_cursor(partition: &str, cursor: &str) -> bool {
+    Partition::decode(partition).is_ok_and(|partition| ChangeCursor::decode(partition, cursor).is_some())
+}
+
 /// Whether `cursor` is at or after `end_cursor` at every position of `partition`. False if one of them is invalid.
 pub(crate) fn has_reached_cursor(partition: &str, cursor: &str, end_cursor: &str) -> bool {
     let decode = |text| ChangeCursor::decode(Partition::decode(partition).ok()?, text);

@@ -9,13 +9,14 @@ use std::time::Duration;
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
     Change, ChangeGap, ChangeLogPage, ChangeLogReply, ChangeLogRequest, ChangePage, CommitStamp, Error,
-    ErrorCode, MAX_CHANGE_PAGE_BYTES, Output, Position, ReadChanges, Reply, ShardRequest,
+    ErrorCode, MAX_CHANGE_PAGE_BYTES, Output, Partition, Position, ReadChanges, Reply, ShardRequest,
     iter_logged_changes,
 };
 
 use super::change_cursor::{ChangeCursor, RangeProgress};
 use super::context::Context;
 use super::event::{Event, Step};
+use super::partitions::{build_unknown_partition_error, has_layout, resolve_partition_bucket};
 use super::recreation_order::RecreationOrder;
 use crate::errors::build_protocol_error;
 use crate::options::Options;
@@ -24,7 +25,6 @@ use crate::routing::call::{CallRequest, CallResult};
 const MAX_ROUND_RANGE_COUNT: usize = 64;
 /// Further rounds give the unused shares of a page to the ranges that have more changes.
 const MAX_FILLING_ROUND_COUNT: u32 = 3;
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// After this time, the changes of the other shards are returned without those of an unavailable one.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(1);
 /// No pass or optional round starts in the last quarter of the timeout, up to this duration.
@@ -40,10 +40,25 @@ impl ReadChangesTask {
         ReadChangesTask { request, reader: None }
     }
 
+    /// Whether the operation's estimated memory omits its page.
+    pub fn has_wait(&self) -> bool {
+        self.reader.as_ref().is_some_and(|reader| reader.request.wait_ms > 0)
+    }
+
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
-        let reader = match &mut self.reader {
-            Some(reader) => reader,
-            None => self.reader.insert(PageReader::new(context, std::mem::take(&mut self.request))?),
+        let Some(reader) = &mut self.reader else {
+            // A cursor identifies its cluster.
+            if self.request.cursor.is_none()
+                && let Some(bucket) = Partition::decode(&self.request.partition)?.bucket
+            {
+                let Some(entry) = resolve_partition_bucket(context, &bucket, event) else { return Ok(None) };
+                // Only the shards know whether a purged bucket has left changes or a gap.
+                if !has_layout(&entry, bucket.layout) && entry.purged.max_version == 0 {
+                    return Err(build_unknown_partition_error(&bucket.name));
+                }
+            }
+            self.reader = Some(PageReader::new(context, std::mem::take(&mut self.request))?);
+            return self.handle_event(context, Event::Start);
         };
         match event {
             Event::CallFinished { tag, result } => reader.handle_result(context, tag, result)?,
@@ -247,7 +262,10 @@ impl PageReader {
             .values_mut()
             .for_each(|range| (range.is_polled, range.blocking_id) = (false, None));
         context.cancel_calls();
-        context.start_delay(wait_time.min(POLL_INTERVAL));
+        let bucket_id = self.cursor.partition.bucket.as_ref().map(|bucket| bucket.layout.bucket_id);
+        let (now, call_count) = (context.router.get_time(), self.cursor.ranges.len() as u32);
+        let delay = context.buckets.poll_schedule.schedule_poll(now, bucket_id, call_count, wait_time);
+        context.start_delay(delay);
         Ok(None)
     }
 

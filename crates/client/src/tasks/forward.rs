@@ -55,6 +55,10 @@ fn find_write_target(operation: &mut Operation) -> Option<(&str, &str, &mut Opti
     }
 }
 
+pub(crate) fn take_request_id(operation: &mut Operation) -> Option<RequestId> {
+    find_write_target(operation).and_then(|(.., request_id)| request_id.take())
+}
+
 /// Every proxy that receives a write must execute it under the same ID.
 fn assign_request_id(operation: &mut Operation, core_context: &mut CoreContext) {
     if let Some((bucket, key, request_id @ None)) = find_write_target(operation) {
@@ -79,7 +83,7 @@ fn convert_result(operation: &mut Operation, result: CallResult) -> Result<Outpu
         Err(error) if !is_valid_for_every_copy(error.code) => error,
         answer => return answer,
     };
-    Err(build_outcome_unknown(&cause, find_write_target(operation).and_then(|(.., id)| id.take())))
+    Err(build_outcome_unknown(&cause, take_request_id(operation)))
 }
 
 /// A proxy reports an operation's own errors in `Reply::Executed`, so `failure` concerns the proxy, such as its release.

@@ -14,7 +14,7 @@ pub(crate) mod context;
 mod deletion;
 pub(crate) mod event;
 mod feed_partitions;
-mod forward;
+pub(crate) mod forward;
 pub(crate) mod garbage;
 mod garbage_filter;
 mod holds;

@@ -102,6 +102,11 @@ impl ObjectTask {
         }
     }
 
+    /// Returns the error of a task that ends because of `cause` while a call may be outstanding.
+    pub fn convert_interruption(&mut self, cause: Error) -> Error {
+        self.convert_reply(Err(cause), true).expect_err("an error converts to an error")
+    }
+
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
         match event {
             Event::CallFinished { tag: FENCE_TAG, result } => {

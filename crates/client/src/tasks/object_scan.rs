@@ -12,7 +12,9 @@ use super::bucket_names::BucketNames;
 use super::context::Context;
 use super::event::{Event, Step};
 use super::garbage::list_accessible_layouts;
-use super::partitions::PartitionCursor;
+use super::partitions::{
+    PartitionCursor, build_unknown_partition_error, has_layout, resolve_partition_bucket,
+};
 use crate::errors::{build_no_such_bucket, build_protocol_error};
 use crate::keys::Source;
 
@@ -54,6 +56,16 @@ impl ObjectScanTask {
                     names.request_missing_names(context, self.rows.iter().map(BulkRow::get_bucket_id))
                 }
             }
+            event
+                if let (Some(bucket), None) =
+                    (&self.cursor.partition.bucket, self.request.filter.sealed_at) =>
+            {
+                match resolve_partition_bucket(context, bucket, event) {
+                    Some(entry) if has_layout(&entry, bucket.layout) => self.start_scan(context),
+                    Some(_) => return Err(build_unknown_partition_error(&bucket.name)),
+                    None => true,
+                }
+            }
             Event::Catalog { entry, .. } => {
                 self.later_layouts =
                     list_accessible_layouts(context, &entry, self.cursor.bucket_id).into_iter();
@@ -67,9 +79,7 @@ impl ObjectScanTask {
                 }
                 self.start_scan(context)
             }
-            _ if let (Some(bucket), Some(_)) =
-                (&self.cursor.partition.bucket, self.request.filter.sealed_at) =>
-            {
+            _ if let Some(bucket) = &self.cursor.partition.bucket => {
                 context.read_catalog(&bucket.name, Source::Controller);
                 true
             }

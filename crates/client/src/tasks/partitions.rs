@@ -1,12 +1,13 @@
 //! Lists partitions, and moves a cursor through one.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 use zonemeta_protocol::token::{decode_checked, encode_checked};
 use zonemeta_protocol::{
-    BucketId, BucketLayout, BulkPage, BulkScan, BulkScanKind, Error, MAX_PARTITION_COUNT, Output, Partition,
-    PartitionBucket, Position, Reply, ShardRequest, codec,
+    BucketId, BucketLayout, BulkPage, BulkScan, BulkScanKind, CatalogEntry, Error, ErrorCode,
+    MAX_PARTITION_COUNT, Output, Partition, PartitionBucket, Position, Reply, ShardRequest, codec,
 };
 
 use super::context::Context;
@@ -53,6 +54,36 @@ impl ListPartitionsTask {
             max_count = partitions.len() / 2;
         }
     }
+}
+
+/// Returns a catalog entry of the name that has `bucket`, or else the controller's. Returns `None` after starting to read one.
+///
+/// A stored partition can be from another cluster, such as the source of a restore, and a shard takes an unknown ID for an empty bucket.
+pub(super) fn resolve_partition_bucket(
+    context: &mut Context,
+    bucket: &PartitionBucket,
+    event: Event,
+) -> Option<Arc<CatalogEntry>> {
+    let (entry, source) = match event {
+        Event::Catalog { entry, source } => (Some(entry), Some(source)),
+        _ => (context.buckets.find_entry(&bucket.name).cloned(), None),
+    };
+    let entry = entry.filter(|entry| source == Some(Source::Controller) || has_layout(entry, bucket.layout));
+    if entry.is_none() {
+        context.read_catalog(&bucket.name, source.map_or(Source::Node, |_| Source::Controller));
+    }
+    entry
+}
+
+pub(super) fn has_layout(entry: &CatalogEntry, layout: BucketLayout) -> bool {
+    entry.current.iter().chain(&entry.deleted).any(|bucket| bucket.layout == layout)
+}
+
+pub(super) fn build_unknown_partition_error(name: &str) -> Error {
+    let message = format!(
+        "the bucket {name:?} of the partition does not exist in this cluster; after a recreation or a restore, call list_partitions again"
+    );
+    Error::new(ErrorCode::NoSuchBucket, message)
 }
 
 /// The progress through a partition.

@@ -154,8 +154,8 @@ impl Task {
             Operation::ListPartitions { bucket, max_count } => {
                 Task::ListPartitions(ListPartitionsTask { bucket, max_count })
             }
-            Operation::ListFeedPartitions { bucket, start_time } => {
-                Task::FeedPartitions(FeedPartitionsTask { bucket, start_time })
+            Operation::ListFeedPartitions { bucket, start_time, cursor } => {
+                Task::FeedPartitions(FeedPartitionsTask { bucket, start_time, cursor })
             }
             Operation::ScanObjects(request) => {
                 ObjectScanTask::new(request).map(Box::new).map_or_else(Task::from_error, Task::ObjectScan)
@@ -206,6 +206,15 @@ impl Task {
             Operation::GetStatus => Task::Status(StatusTask::default()),
             Operation::GetHotKeys => Task::HotKeys(Box::default()),
             Operation::VerifyShard { shard_id } => Task::Verification(VerificationTask::new(shard_id)),
+        }
+    }
+
+    /// Whether the task keeps replies that its operation's estimated memory omits.
+    pub fn is_charged_for_replies(&self) -> bool {
+        match self {
+            Task::List(_) | Task::ListGarbage(_) | Task::PartitionGarbage(_) => true,
+            Task::ReadChanges(task) => task.has_wait(),
+            _ => false,
         }
     }
 

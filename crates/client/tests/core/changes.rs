@@ -85,3 +85,103 @@ fn advance_a_read_without_changes_to_the_next_change() {
     assert_eq!(read_page([&[], &[(time_ms, 1)]], None, 0).resolved_time, Timestamp(time_ms - 1));
     assert_eq!(read_page([&[], &[]], None, 0).resolved_time, Timestamp(CREATED_MS + 4999));
 }
+
+fn encode_partition(bucket_id: u32) -> String {
+    let layout = BucketLayout::new(BucketId(bucket_id), 2);
+    Partition::new(Some(PartitionBucket { name: BUCKET.into(), layout })).encode()
+}
+
+fn build_bucket_read(bucket_id: u32, wait_ms: u32) -> Operation {
+    Operation::ReadChanges(Box::new(ReadChanges {
+        partition: encode_partition(bucket_id),
+        wait_ms,
+        ..Default::default()
+    }))
+}
+
+/// Answers every read of a log without a change. Returns the bucket IDs of the reads.
+fn answer_polls(harness: &mut Harness) -> Vec<u32> {
+    let mut bucket_ids = Vec::new();
+    harness.answer_in_rounds(|sent| {
+        let ShardRequest::ReadChangeLog(request) = sent.get_shard_request() else {
+            panic!("unexpected {sent:?}")
+        };
+        bucket_ids.push(request.bucket_id.unwrap().0);
+        build_page(request, &[])
+    });
+    bucket_ids
+}
+
+#[test]
+fn admit_thousands_of_idle_consumers_and_limit_only_the_polls_of_their_bucket() {
+    let mut harness = Harness::new_warm(build_settings(), build_entry(&[1], Some(2)));
+    for index in 0..4000 {
+        let options = Options::with_timeout(std::time::Duration::from_secs(65));
+        harness.submit_with_options(build_bucket_read(if index == 0 { 1 } else { 2 }, 60_000), options);
+        answer_polls(&mut harness);
+    }
+    let mut bucket_ids = Vec::new();
+    for _ in 0..2000 {
+        harness.advance_time(1);
+        bucket_ids.extend(answer_polls(&mut harness));
+    }
+    harness.assert_idle();
+    let counts = [1, 2].map(|expected| bucket_ids.iter().filter(|&&bucket_id| bucket_id == expected).count());
+    assert!(
+        counts[0] >= 2 * 18 && (36_000..=40_000).contains(&counts[1]),
+        "the polls made {counts:?} calls in 2 s"
+    );
+}
+
+/// A restore gives a bucket another ID.
+#[test]
+fn refuse_the_partition_of_a_bucket_that_the_catalog_lacks() {
+    let scan = ScanObjects { partition: encode_partition(7), ..Default::default() };
+    for operation in [Operation::ScanObjects(Box::new(scan)), build_bucket_read(7, 0)] {
+        for current_id in [1, 7] {
+            let mut harness = Harness::new();
+            harness.submit(operation.clone());
+            let lookup = harness.take_any_request();
+            assert_eq!(lookup.request.body, RequestBody::GetCachedBucket { name: BUCKET.into() });
+            harness.answer(&lookup, Ok(Reply::CachedBucket(None)));
+            harness.answer_bucket_query(build_entry(&[], Some(current_id)));
+            match current_id {
+                7 => assert_eq!(harness.take_any_request().get_bucket_id(), 7),
+                _ => assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket),
+            }
+        }
+    }
+}
+
+#[test]
+fn report_a_purged_bucket_after_a_cursor_as_a_gap() {
+    let mut harness = Harness::new_warm(build_settings(), build_entry(&[], Some(2)));
+    harness.submit(build_bucket_read(2, 0));
+    answer_polls(&mut harness);
+    let Output::Changes(ChangePage { cursor, .. }) = harness.take_output() else {
+        panic!("expected a page of changes")
+    };
+    // The cursor's bucket has the versions up to 20.
+    for (deleted_ids, purged_version, expected_ids) in
+        [(&[1, 2][..], 0, Some([2, 4])), (&[2], 10, Some([2, 4])), (&[2], 30, None), (&[], 20, None)]
+    {
+        let mut entry = build_entry(deleted_ids, Some(4));
+        entry
+            .deleted
+            .iter_mut()
+            .for_each(|bucket| bucket.max_version_counter = 10 * u64::from(bucket.layout.bucket_id.0));
+        entry.purged.max_version = purged_version;
+        harness.submit(Operation::ListFeedPartitions {
+            bucket: BUCKET.into(),
+            start_time: None,
+            cursor: Some(cursor.clone()),
+        });
+        harness.answer_bucket_query(entry);
+        match expected_ids {
+            Some(ids) => {
+                assert_eq!(harness.take_output(), Output::Partitions(ids.map(encode_partition).into()))
+            }
+            None => assert_eq!(harness.take_error().code, ErrorCode::CursorExpired),
+        }
+    }
+}

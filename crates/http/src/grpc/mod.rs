@@ -30,7 +30,7 @@ const SERVICE_NAME: &str = "zonemeta.v1.Metadata";
 const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 /// Health and reflection requests hold a name. They are streams, which the shared memory budget cannot cover.
 const MAX_NAME_REQUEST_BYTES: usize = 4 << 10;
-const HEALTH_INTERVAL: Duration = Duration::from_secs(1);
+const HEALTH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Serves health and reflection. Requires a tokio runtime, on which it polls `is_ready`.
 pub(crate) fn build_router(is_ready: impl Fn() -> bool + Send + 'static) -> Router {

@@ -15,6 +15,9 @@ use crate::grpc::{convert_fields, convert_values, proto};
 use crate::request::{define_request, narrow_integer};
 use crate::{Call, Connection, RecordBody, SuccessBody, execute_call};
 
+/// A wait holds memory for about the duration of its first poll. The client spaces the later ones.
+const FIRST_POLL_TIME: Duration = Duration::from_millis(20);
+
 define_endpoints! {
     "read_changes"(ReadChangesRequest), ReadChanges -> ChangePage: Changes(page) => page;
 }
@@ -43,10 +46,17 @@ pub(crate) async fn wait_for_change(
     let deadline = Instant::now() + *timeout;
     let build_call = |read| Call::from(Operation::ReadChanges(Box::new(read)));
     let call = build_call(ReadChanges { max_changes: Some(0), ..read.clone() });
-    let _permits = get_budgets().call_memory.reserve_memory(&call, timeout).await?;
-    let SuccessBody::Changes(page) =
-        execute_call(&connection.client, &connection.caller, call, *timeout).await?
-    else {
+    let permits = get_budgets().call_memory.reserve_memory(&call, timeout).await?;
+    let release_permits = async {
+        tokio::time::sleep(FIRST_POLL_TIME).await;
+        drop(permits);
+        std::future::pending().await
+    };
+    let result = tokio::select! {
+        result = execute_call(&connection.client, &connection.caller, call, *timeout) => result,
+        result = release_permits => result,
+    };
+    let SuccessBody::Changes(page) = result? else {
         unreachable!("read_changes returns a page of changes");
     };
     *timeout = deadline.saturating_duration_since(Instant::now());

@@ -44,7 +44,9 @@ impl ReadChanges {
         let request_bytes = self.partition.len() + self.cursor.as_ref().map_or(0, String::len);
         let has_changes = self.max_changes != Some(0);
         let result = if has_changes { OperationMemory::CONTENT_PAGE } else { OperationMemory::STRIPE_CALLS };
-        OperationMemory { request_bytes, ..result }
+        // A read that waits is charged for the changes that it receives.
+        let typical_result_bytes = if self.wait_ms > 0 { 0 } else { result.typical_result_bytes };
+        OperationMemory { request_bytes, typical_result_bytes, ..result }
     }
 }
 

@@ -115,8 +115,8 @@ pub enum Operation {
     /// Returns `HotKeys`.
     GetHotKeys,
     /// Used by operator commands. Returns `Partitions`: one for each bucket of the name that the caller may read and that
-    /// can have changes from `start_time` on, oldest first.
-    ListFeedPartitions { bucket: String, start_time: Option<crate::Timestamp> },
+    /// can have changes from `start_time` or `cursor` on, oldest first. `cursor` can be valid only for the first.
+    ListFeedPartitions { bucket: String, start_time: Option<crate::Timestamp>, cursor: Option<String> },
     /// Used by frontends, and never sent: `operation` for a credential that reaches only some buckets of its name.
     #[serde(skip)]
     Bound { binding: std::sync::Arc<crate::BucketBinding>, operation: Box<Operation> },
@@ -155,7 +155,9 @@ define_operation_table! {
 
     ListPartitions { bucket, max_count } => "list_partitions", Read, Any, bucket.as_deref().map_or(Cluster, Bucket),
         Memory::STATUS, validate_range("max_count", *max_count, 1, crate::limits::MAX_INTEGER);
-    ListFeedPartitions { bucket, .. } => "list_partitions", Read, Any, Bucket(bucket), Memory::STATUS, Ok(());
+    ListFeedPartitions { bucket, cursor, .. } => "list_partitions", Read, Any, Bucket(bucket),
+        Memory { request_bytes: cursor.as_ref().map_or(0, String::len), ..Memory::STATUS },
+        validate_range("cursor length in bytes", cursor.as_ref().map_or(1, String::len), 1, MAX_CURSOR_BYTES);
     ScanObjects(request) => request.get_name(), Read, Any, Cluster,
         Memory { request_bytes: size_of_val(&request.filter.volume_ids[..]), ..Memory::BULK_PAGE }, request.validate();
     ListPartitionGarbage(request) => "list_garbage", Read, Any, Cluster, Memory::BULK_PAGE, request.validate();
@@ -206,6 +208,21 @@ impl Operation {
     #[inline]
     pub fn get_unbound(&self) -> &Operation {
         if let Operation::Bound { operation, .. } = self { operation } else { self }
+    }
+
+    /// Returns the encoded partition that the operation reads.
+    pub fn get_partition(&self) -> Option<&str> {
+        match self.get_unbound() {
+            Operation::ReadChanges(request) => Some(&request.partition),
+            Operation::ScanObjects(request) => Some(&request.partition),
+            Operation::ListPartitionGarbage(request) => Some(&request.partition),
+            _ => None,
+        }
+    }
+
+    /// Returns `None` unless the operation reads a valid partition of one bucket.
+    pub fn decode_partition_bucket(&self) -> Option<String> {
+        Some(crate::Partition::decode(self.get_partition()?).ok()?.bucket?.name)
     }
 
     pub fn from_mutation(target: WriteTarget, mutation: Mutation) -> Operation {

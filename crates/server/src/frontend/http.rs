@@ -40,7 +40,9 @@ const REVOKED_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a stopping process waits for its connections. A stream such as gRPC's `Health.Watch` never ends.
 /// A node must exit within the 3 s after its departure during which its peers keep their links suspended.
-const CLOSE_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// After this part of it, the operations in progress end with an error, so that their callers get an answer.
+const OPERATION_STOP_TIMEOUT: Duration = Duration::from_millis(1000);
 /// Limits the request line and headers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// What an idle connection takes at most.
@@ -62,6 +64,12 @@ static IS_CLOSING: LazyLock<watch::Sender<bool>> = LazyLock::new(watch::Sender::
 pub(crate) async fn close_http_connections() {
     IS_CLOSING.send_replace(true);
     _ = tokio::time::timeout(CLOSE_TIMEOUT, IS_CLOSING.closed()).await;
+}
+
+pub(super) async fn stop_operations_before_exit(client: Client) {
+    wait_for_closing().await;
+    tokio::time::sleep(OPERATION_STOP_TIMEOUT).await;
+    client.stop_operations();
 }
 
 async fn wait_for_closing() {

@@ -23,7 +23,7 @@ use zonemeta_memory::{MemoryClass, MemoryPool};
 use zonemeta_transport::{Identity, Role, TlsContext, TransportError};
 
 pub(crate) use self::backlog::RequestWeight;
-pub(crate) use self::http::{Monitored, close_http_connections, read_tcp_info, register_http_rejections};
+pub(crate) use self::http::{CLOSE_TIMEOUT, Monitored, close_http_connections, read_tcp_info, register_http_rejections};
 pub(crate) use self::node::start_node_frontend;
 use crate::lifecycle::process::{build_runtime, exit_with_error, spawn_thread};
 use crate::monitoring::log_limiter::LogLimiter;
@@ -107,6 +107,7 @@ impl Frontend {
             let mut config = ClientConfig { cancels_abandoned_operations: true, ..settings.client.clone() };
             (config.core.has_bucket_shares, config.core.memory) = (true, settings.memory.clone());
             let client = runtime.block_on(async { Client::new(config) })?;
+            runtime.spawn(http::stop_operations_before_exit(client.clone()));
             let (handle, thread_client) = (runtime.handle().clone(), client.clone());
             spawn_thread(format!("frontend-{index}"), move || {
                 let _cache = zonemeta_memory::ThreadCache::enable_cache();

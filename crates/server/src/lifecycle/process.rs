@@ -11,7 +11,7 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use zonemeta_liveness::HEARTBEAT_INTERVAL;
 
-use crate::frontend::close_http_connections;
+use crate::frontend::{CLOSE_TIMEOUT, close_http_connections};
 use crate::host::ProcessState;
 
 /// A worker transfers ten leaders per second, and leads 24 shards after a zone loss.
@@ -70,14 +70,20 @@ pub(crate) fn install_handlers(drain: impl Future<Output = ()> + Send + 'static)
             tracing::info!("stopping on a signal");
             tokio::select! {
                 () = receive_signal() => {}
-                _ = tokio::time::timeout(DRAIN_TIMEOUT, async {
-                    drain.await;
-                    close_http_connections().await;
-                }) => {}
+                _ = tokio::time::timeout(DRAIN_TIMEOUT, drain_and_close(drain)) => {}
             }
         });
         exit_process(0)
     })
+}
+
+/// A drain that takes all of [`DRAIN_TIMEOUT`] overlaps the closing, so that the HTTP requests are still answered.
+async fn drain_and_close(drain: impl Future<Output = ()>) {
+    let mut drain = std::pin::pin!(drain);
+    match tokio::time::timeout(DRAIN_TIMEOUT - CLOSE_TIMEOUT, &mut drain).await {
+        Ok(()) => close_http_connections().await,
+        Err(_) => _ = tokio::join!(drain, close_http_connections()),
+    }
 }
 
 /// Lets the node transfer its leaders away.

@@ -36,7 +36,9 @@ const MAX_UNSENT_BYTES: usize = 4 << 20;
 /// An operation ends this long before its caller's timeout, so that the caller receives its error.
 const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(50);
 /// Per connection. The client's memory limit does not cover these operations while their buckets are checked.
-const MAX_LIMITED_OPERATION_COUNT: usize = 256;
+const MAX_LIMITED_OPERATION_BYTES: usize = 16 << 20;
+/// The task of such an operation, without its request.
+const LIMITED_TASK_BYTES: usize = 4 << 10;
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -158,7 +160,7 @@ impl Proxy {
             }),
             release: CallerRelease { wire_version: stream.remote_hello.wire_version, is_proxy: false },
             has_refused_command: false.into(),
-            limited_permits: Semaphore::new(MAX_LIMITED_OPERATION_COUNT).into(),
+            limited_permits: Semaphore::new(MAX_LIMITED_OPERATION_BYTES).into(),
         };
         let write = writer.write_paced_frames(
             stream.write_half,
@@ -271,7 +273,8 @@ impl CallerConnection {
             forwarder.start_operation(operation, options, id, self.responses.clone());
             return Ok(());
         }
-        let permit = self.limited_permits.clone().try_acquire_owned().map_err(|_| OVERLOADED)?;
+        let size_bytes = LIMITED_TASK_BYTES + operation.estimate_memory().request_bytes;
+        let permit = self.limited_permits.clone().try_acquire_many_owned(size_bytes as u32).map_err(|_| OVERLOADED)?;
         let (caller, client, responses) = (self.caller.clone(), self.client.clone(), self.responses.clone());
         tokio::spawn(async move {
             let (is_read, started_at) = (operation.is_read(), Instant::now());
