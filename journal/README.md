@@ -17,6 +17,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Measuring capacity](capacity.md)
 - [Catalog reads at every node](catalog-reads-at-every-node.md)
 - [The change feed](change-feed.md)
+- [The memory of connections that stall](connection-memory.md)
 - [The controller's traffic has a budget](controller-traffic.md)
 - [The cost of the link and election fixes](cost-of-link-and-election-fixes.md)
 - [Dating changes with a voter down, or after a pause](dating-changes.md)

@@ -56,7 +56,9 @@ batches, listings and small requests, over HTTP, gRPC and the native protocol. E
 | With 1,500 idle HTTP connections too | **292** |
 
 **Cause.** The catalog leaves 4 MiB to borrow. Connections are never refused, and each class admits its largest request in any case: a batch and its response took 17 and 18 MiB.
-Refusing connections by the pool would let a full catalog deny every caller an answer, so it was not built. `known_issue_overdraw_pool_with_full_catalog_and_http_connections` checks the sum.
+
+**Fix.** HTTP connections have a guaranteed minimum, so a full catalog cannot deny every caller an answer, and beyond it only what the catalog leaves. Requests do not lower that limit, because a refused connection gets no `retry_later`.
+A connection beyond a limit that has fallen is closed gracefully. `fit_the_http_connections_beside_any_catalog` checks the sum. Each class can still exceed its share by one request.
 
 **A related fault.** With those connections, none of 11,943 large puts got past the limit on bodies. A body could use its class's guarantee only as its caller's only one, and a busy caller always has another.
 It now can while the caller's others are within their limit (`read_largest_body_beside_another_of_its_caller_in_an_exhausted_pool`). In one more run, nine did, one at a time.

@@ -36,6 +36,4 @@ steady senders lost their connection, where all had been answered. A write then 
 
 **Fix for native frames.** A frame reserves its size in [the pool](../memory-pool.md) once 16 KiB have arrived. Without memory, the reader answers `retry_later` to the ID at the frame's start, and discards the rest.
 
-**Still open.** The two rows of HTTP. hyper holds that memory, for headers before any request exists, and for each refused stream while its body is discarded.
-
-**Tests.** `stay_within_memory_limit_under_incomplete_frames`, `known_issue_exceed_memory_limit_with_incomplete_http_requests`.
+**Test.** `stay_within_memory_limit_under_incomplete_frames`. The two rows of HTTP have [their own entry](../connection-memory.md).

@@ -37,7 +37,6 @@ would admit a response of 16 MiB for each further caller. A proxy's native inter
 
 **Tests.** `admit_large_reads_while_another_client_keeps_opening_stalled_connections` was an expected failure with one anonymous caller. It now gives the reader another address, and requires all
 of its reads instead of half. Also `admit_large_reads_while_another_client_exceeds_the_budget_with_writes` and `admit_other_callers_while_one_holds_all_the_bodies_that_it_can`.
-`known_issue_refuse_large_reads_while_a_client_keeps_opening_stalled_connections` is the expected failure for callers with one address and role.
 
 ## An attempt for one address and role
 
@@ -49,3 +48,11 @@ Such callers differ only in whether they read, so the node would have to close s
 
 **Not kept.** At 250 ms, every client that reads less than 1 MiB/s would lose its connection, and with it the answers to its writes, which [was a bug before](slow-readers-closed-as-stalled.md). One TCP retransmission would do the same.
 A client that opens connections faster would still fill the budget. Until its first progress, a slow reader cannot be told from a stalled one.
+
+## The fix for one address and role
+
+The short timeout applies only to a caller that has [lost a connection](../../crates/transport/src/stall_history.rs) to the long one in the last 10 s, and it demands the same rate: 16 KiB in 200 ms. A proxy's native interface shares that history.
+
+**Cost.** While the budget stays short, a retransmission can close another connection of that address and role. The first 3 s of refusals remain, and so do refusals beside a client that fills the budget within 200 ms.
+
+**Tests.** `admit_large_reads_while_their_own_client_keeps_opening_stalled_connections`, the former expected failure, and `close_further_stalled_queues_of_a_caller_sooner`.

@@ -23,6 +23,8 @@ The report recurred after these fixes, and that record showed [a fourth cause, i
 
 **Cost.** An upload that takes longer than its `timeout_ms` now gets `retry_later`.
 
-**Limits.** On an HTTP/2 connection that keeps receiving, the latest packet hides the wait of earlier requests. Receive timestamps would show it, but they use the wall clock, which can jump.
+**HTTP/2.** On a connection that keeps receiving, the latest packet hid the wait of earlier requests. Receive timestamps use the wall clock, which can jump. Each frontend thread now
+[ticks](../../crates/server/src/frontend/pauses.rs) every 100 ms, and after a gap of 300 ms the backlog of a connection counts from the last tick. A request that arrived late in the gap loses up to that much of its timeout.
 
-**Tests.** `count_timeout_of_first_request_from_the_start_of_its_tls_handshake`, `count_timeout_of_body_beyond_the_receive_buffer_from_its_first_byte`, `count_timeout_from_submission_while_the_thread_is_busy`.
+**Tests.** `count_timeout_of_first_request_from_the_start_of_its_tls_handshake`, `count_timeout_of_body_beyond_the_receive_buffer_from_its_first_byte`, `count_timeout_from_submission_while_the_thread_is_busy`,
+`count_timeout_of_http2_request_from_before_a_later_packet`.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, HttpBody};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Version};
+use futures_util::FutureExt;
 use http_body_util::BodyExt;
 use zonemeta_memory::MemoryAccount;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
@@ -22,6 +23,8 @@ const MAX_SMALL_BODY_BYTES: usize = 1 << 10;
 /// A rejected body is read and discarded up to this size, so that a sender that does not read until it has
 /// written everything gets the error response instead of a connection reset.
 const MAX_DISCARDED_BYTES: usize = 16 * MAX_REQUEST_BYTES;
+/// The memory of a rejected HTTP/2 request that waits for its body.
+const DISCARDING_STREAM_BYTES: usize = 6 << 10;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
@@ -36,14 +39,17 @@ pub(crate) struct BufferedBody<'a> {
 pub(crate) struct BodyReader {
     budget: SharedBudget,
     request_permits: SharedBudget,
+    /// Also has each [`crate::StreamReservation`].
+    pub streams: SharedBudget,
     timeout: Duration,
 }
 
 impl BodyReader {
-    pub fn new(bodies: MemoryAccount, requests: MemoryAccount) -> BodyReader {
+    pub fn new(bodies: MemoryAccount, requests: MemoryAccount, streams: MemoryAccount) -> BodyReader {
         BodyReader {
             budget: SharedBudget::new(bodies, MAX_REQUEST_BYTES, |caller| &caller.body_bytes),
             request_permits: SharedBudget::new(requests, 0, |caller| &caller.request_bytes),
+            streams: SharedBudget::new(streams, 0, |caller| &caller.stream_bytes),
             timeout: READ_TIMEOUT,
         }
     }
@@ -60,12 +66,14 @@ impl BodyReader {
         &self,
         caller: &Arc<CallerUsage>,
         mut body: Body,
+        version: Version,
     ) -> Result<BufferedBody<'_>, Failure> {
         let deadline = tokio::time::Instant::now() + self.timeout;
         let result = self.limit_read_time(self.buffer_body(caller, &mut body)).await?;
         if result.is_err() {
             // The first error stands whether or not the rest of the body arrives in time.
-            let _ = tokio::time::timeout_at(deadline, discard_body(&mut body)).await;
+            let _ = tokio::time::timeout_at(deadline, self.discard_rejected_body(caller, &mut body, version))
+                .await;
         }
         result
     }
@@ -106,8 +114,19 @@ impl BodyReader {
     }
 
     /// Reads the body of a request that is rejected whatever it holds.
-    pub async fn skip_body(&self, mut body: Body) {
-        _ = tokio::time::timeout(self.timeout, discard_body(&mut body)).await;
+    pub async fn skip_body(&self, caller: &Arc<CallerUsage>, mut body: Body, version: Version) {
+        _ = tokio::time::timeout(self.timeout, self.discard_rejected_body(caller, &mut body, version)).await;
+    }
+
+    /// Without memory for the wait, an HTTP/2 request gets its response at once, and its stream is then reset.
+    async fn discard_rejected_body(&self, caller: &Arc<CallerUsage>, body: &mut Body, version: Version) {
+        if version != Version::HTTP_2 {
+            discard_body(body).await;
+        } else if discard_body(body).now_or_never().is_none() && self.streams.is_half_available(caller) {
+            let mut reservation = self.streams.create_reservation(caller);
+            reservation.set_size(DISCARDING_STREAM_BYTES);
+            discard_body(body).await;
+        }
     }
 
     async fn buffer_body(
@@ -180,7 +199,11 @@ pub(crate) mod tests {
     pub const MIN_BUDGET_BYTES: usize = 2 * MAX_REQUEST_BYTES;
 
     pub fn build_body_reader(share_bytes: usize) -> BodyReader {
-        BodyReader::new(MemoryAccount::with_limit(share_bytes), MemoryAccount::with_limit(4 * share_bytes))
+        BodyReader::new(
+            MemoryAccount::with_limit(share_bytes),
+            MemoryAccount::with_limit(4 * share_bytes),
+            MemoryAccount::with_limit(share_bytes),
+        )
     }
 
     #[tokio::test]
@@ -188,11 +211,14 @@ pub(crate) mod tests {
         let pool = MemoryPool::new(0, 64 << 20);
         let [bodies, requests] =
             [MemoryClass::HttpBodies, MemoryClass::HttpRequests].map(|class| pool.get_account(class).clone());
-        let (reader, caller) = (BodyReader::new(bodies, requests), Arc::default());
-        let _largest = reader.read_body(&caller, build_body(MAX_REQUEST_BYTES)).await.unwrap();
-        let failure = reader.read_body(&Arc::default(), build_body(1 << 20)).await.unwrap_err();
+        let (reader, caller) =
+            (BodyReader::new(bodies, requests, MemoryAccount::with_limit(0)), Arc::default());
+        let _largest =
+            reader.read_body(&caller, build_body(MAX_REQUEST_BYTES), Version::HTTP_11).await.unwrap();
+        let failure =
+            reader.read_body(&Arc::default(), build_body(1 << 20), Version::HTTP_11).await.unwrap_err();
         assert_eq!(failure.error.code, ErrorCode::RetryLater);
-        reader.read_body(&caller, build_body(UNRESERVED_BYTES)).await.unwrap();
+        reader.read_body(&caller, build_body(UNRESERVED_BYTES), Version::HTTP_11).await.unwrap();
     }
 
     #[tokio::test]
@@ -200,10 +226,12 @@ pub(crate) mod tests {
         let pool = MemoryPool::new(0, 192 << 20);
         let [bodies, requests] =
             [MemoryClass::HttpBodies, MemoryClass::HttpRequests].map(|class| pool.get_account(class).clone());
-        let (reader, caller) = (BodyReader::new(bodies, requests), Arc::default());
-        let _first = reader.read_body(&caller, build_body(100 << 10)).await.unwrap();
-        let _largest = reader.read_body(&caller, build_body(MAX_REQUEST_BYTES)).await.unwrap();
-        let failure = reader.read_body(&caller, build_body(100 << 10)).await.unwrap_err();
+        let (reader, caller) =
+            (BodyReader::new(bodies, requests, MemoryAccount::with_limit(0)), Arc::default());
+        let _first = reader.read_body(&caller, build_body(100 << 10), Version::HTTP_11).await.unwrap();
+        let _largest =
+            reader.read_body(&caller, build_body(MAX_REQUEST_BYTES), Version::HTTP_11).await.unwrap();
+        let failure = reader.read_body(&caller, build_body(100 << 10), Version::HTTP_11).await.unwrap_err();
         assert_eq!(failure.error.code, ErrorCode::RetryLater);
     }
 
@@ -216,12 +244,25 @@ pub(crate) mod tests {
         let reader = build_body_reader(MAX_RESERVED_BYTES);
         let mut bodies = Vec::new();
         for _ in 0..MAX_RESERVED_BYTES / MAX_REQUEST_BYTES {
-            bodies.push(reader.read_body(&Arc::default(), build_body(MAX_REQUEST_BYTES)).await.unwrap());
+            bodies.push(
+                reader
+                    .read_body(&Arc::default(), build_body(MAX_REQUEST_BYTES), Version::HTTP_11)
+                    .await
+                    .unwrap(),
+            );
         }
-        let failure = reader.read_body(&Arc::default(), build_body(MAX_REQUEST_BYTES)).await.unwrap_err();
+        let failure = reader
+            .read_body(&Arc::default(), build_body(MAX_REQUEST_BYTES), Version::HTTP_11)
+            .await
+            .unwrap_err();
         assert_eq!(failure.error.code, ErrorCode::RetryLater);
         assert_eq!(
-            reader.read_body(&Arc::default(), build_body(UNRESERVED_BYTES)).await.unwrap().bytes.len(),
+            reader
+                .read_body(&Arc::default(), build_body(UNRESERVED_BYTES), Version::HTTP_11)
+                .await
+                .unwrap()
+                .bytes
+                .len(),
             UNRESERVED_BYTES
         );
 
@@ -235,11 +276,11 @@ pub(crate) mod tests {
             [(MIN_BUDGET_BYTES, 1 << 20), (MAX_RESERVED_BYTES, 1 << 20), (MAX_RESERVED_BYTES, 1)]
         {
             let (reader, caller, mut bodies) = (build_body_reader(budget_bytes), Arc::default(), Vec::new());
-            while let Ok(body) = reader.read_body(&caller, build_body(size_bytes)).await {
+            while let Ok(body) = reader.read_body(&caller, build_body(size_bytes), Version::HTTP_11).await {
                 bodies.push(body);
             }
             assert_eq!(reader.are_permits_short(), size_bytes == 1);
-            reader.read_body(&Arc::default(), build_body(MAX_REQUEST_BYTES)).await.unwrap();
+            reader.read_body(&Arc::default(), build_body(MAX_REQUEST_BYTES), Version::HTTP_11).await.unwrap();
         }
     }
 
@@ -247,7 +288,7 @@ pub(crate) mod tests {
     async fn limit_small_requests_by_the_memory_share() {
         for (share_bytes, expected_count) in [(4 << 20, 2048), (MAX_RESERVED_BYTES, 32_768)] {
             let (reader, mut bodies) = (build_body_reader(share_bytes), Vec::new());
-            while let Ok(body) = reader.read_body(&Arc::default(), build_body(1)).await {
+            while let Ok(body) = reader.read_body(&Arc::default(), build_body(1), Version::HTTP_11).await {
                 bodies.push(body);
             }
             assert_eq!(bodies.len(), expected_count, "share_bytes={share_bytes}");
@@ -261,7 +302,7 @@ pub(crate) mod tests {
         sender.send_data(" ".into()).await.unwrap();
         drop(sender);
         let failure = build_body_reader(MAX_RESERVED_BYTES)
-            .read_body(&Arc::default(), Body::new(body))
+            .read_body(&Arc::default(), Body::new(body), Version::HTTP_11)
             .await
             .unwrap_err();
         assert_eq!(failure.status, 413);
@@ -273,7 +314,7 @@ pub(crate) mod tests {
             BodyReader { timeout: Duration::from_millis(10), ..build_body_reader(MAX_RESERVED_BYTES) };
         let (mut sender, body) = Channel::<Bytes>::new(1);
         sender.send_data(vec![b' '; 1 << 20].into()).await.unwrap();
-        let failure = reader.read_body(&Arc::default(), Body::new(body)).await.unwrap_err();
+        let failure = reader.read_body(&Arc::default(), Body::new(body), Version::HTTP_11).await.unwrap_err();
         assert!(failure.error.message.contains("timeout"), "{failure:?}");
         assert_eq!(reader.budget.get_total(), 0);
     }

@@ -23,6 +23,7 @@ pub fn initialize_budgets(memory: &MemoryPool) {
         body_reader: BodyReader::new(
             get_account(MemoryClass::HttpBodies),
             get_account(MemoryClass::HttpRequests),
+            get_account(MemoryClass::HttpStreams),
         ),
         call_memory: CallMemory::new(
             get_account(MemoryClass::RunningCalls),

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::net::IpAddr;
 use std::ops::Range;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -32,11 +32,8 @@ const MAX_SMALL_RESPONSE_BYTES: usize = 16 << 10;
 const MAX_UNCOUNTED_BYTES: usize = 512;
 /// An HTTP/2 client can answer pings and still never open its window, so TCP's timeouts do not detect it.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
-/// While the budgets are short, a connection is closed once it has made no progress for this long.
-const STALL_TIMEOUT: Duration = Duration::from_secs(3);
-const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Delivering this much is progress, like finishing a response. Answers to HTTP/2 pings stay below it.
-const MIN_PROGRESS_BYTES: u64 = 256 << 10;
+/// A connection with an unsent response checks its progress this often within each stall timeout.
+const STALL_CHECK_COUNT: u32 = 3;
 /// After a queueing delay of zero, the next requests skip its system call for this long.
 const QUEUE_DELAY_INTERVAL: Duration = Duration::from_millis(5);
 /// A first request that follows the handshake within this time has waited for it.
@@ -53,6 +50,10 @@ pub struct Connection {
     /// From the arrival of the connection's first bytes to the end of its handshake.
     handshake: Range<MonotonicTime>,
     has_request: AtomicBool,
+    /// The latest argument of [`Connection::set_backlog_start`] in nanoseconds, or `u64::MAX`.
+    backlog_start_ns: AtomicU64,
+    /// The total of each [`crate::StreamCharge`].
+    pub(crate) stream_bytes: AtomicUsize,
     pub(crate) is_admitted: fn() -> bool,
     pub(crate) retry_filter: RetryFilter,
     unsent: Mutex<UnsentResponses>,
@@ -96,6 +97,8 @@ impl Connection {
             queue_delay_due_ns: AtomicU64::new(0),
             handshake: opened_at..read_monotonic_clock(),
             has_request: AtomicBool::new(false),
+            backlog_start_ns: AtomicU64::new(u64::MAX),
+            stream_bytes: AtomicUsize::new(0),
             is_admitted,
             retry_filter: RetryFilter::default(),
             unsent: Mutex::default(),
@@ -106,6 +109,11 @@ impl Connection {
     /// Makes each stream of calls end once it has answered those in progress.
     pub fn close_streams(&self) {
         _ = self.closing.set(());
+    }
+
+    /// `time` is the earliest at which the next requests can have arrived, if the socket's latest packet may be later.
+    pub fn set_backlog_start(&self, time: Option<MonotonicTime>) {
+        self.backlog_start_ns.store(time.map_or(u64::MAX, |time| time.0), Ordering::Relaxed);
     }
 
     pub(crate) fn from_extensions(extensions: &Extensions) -> Result<Arc<Connection>, Error> {
@@ -125,7 +133,9 @@ impl Connection {
                 self.queue_delay_due_ns.store((now + QUEUE_DELAY_INTERVAL).0, Ordering::Relaxed);
             }
         }
-        let arrived_at = MonotonicTime(now.0.saturating_sub(delay.as_nanos() as u64));
+        let arrived_at = MonotonicTime(
+            now.0.saturating_sub(delay.as_nanos() as u64).min(self.backlog_start_ns.load(Ordering::Relaxed)),
+        );
         let gap = arrived_at - self.handshake.end;
         if gap < MAX_HANDSHAKE_GAP && !self.has_request.swap(true, Ordering::Relaxed) {
             return arrived_at.min(self.handshake.start + gap);
@@ -145,12 +155,12 @@ impl Connection {
     ) {
         let mut counted_bytes = 0;
         loop {
-            let now = Instant::now();
+            let (now, stall_limit) = (Instant::now(), self.usage.stalls.get_limit());
             let times = {
                 let mut unsent = self.unsent.lock().unwrap();
                 if !unsent.deadlines.is_empty()
                     && let delivered_bytes = read_delivered_bytes()
-                    && delivered_bytes >= counted_bytes + MIN_PROGRESS_BYTES
+                    && delivered_bytes >= counted_bytes + stall_limit.min_progress_bytes
                 {
                     counted_bytes = delivered_bytes;
                     unsent.record_progress();
@@ -158,12 +168,14 @@ impl Connection {
                 unsent.deadlines.values().next().copied().zip(unsent.progressed_at)
             };
             let check_at = match times {
-                None => now + STALL_TIMEOUT,
+                None => now + stall_limit.timeout,
                 Some((deadline, _)) if deadline <= now => return,
-                Some((_, progressed_at)) if progressed_at + STALL_TIMEOUT <= now && are_budgets_short() => {
-                    return;
+                Some((_, progressed_at))
+                    if progressed_at + stall_limit.timeout <= now && are_budgets_short() =>
+                {
+                    return self.usage.stalls.record_stall();
                 }
-                Some((deadline, _)) => deadline.min(now + STALL_CHECK_INTERVAL),
+                Some((deadline, _)) => deadline.min(now + stall_limit.timeout / STALL_CHECK_COUNT),
             };
             tokio::time::sleep_until(check_at).await;
         }
@@ -345,8 +357,13 @@ mod tests {
     use std::sync::LazyLock;
     use std::sync::atomic::AtomicU32;
 
+    use zonemeta_transport::StallLimit;
+
     use super::*;
 
+    const STALL_TIMEOUT: Duration = StallLimit::FIRST.timeout;
+    const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+    const MIN_PROGRESS_BYTES: u64 = StallLimit::FIRST.min_progress_bytes;
     const MAX_CONNECTION_UNSENT_BYTES: usize = 32 << 20;
     const MAX_NODE_UNSENT_BYTES: usize = 4 * MAX_CONNECTION_UNSENT_BYTES;
 
@@ -475,8 +492,7 @@ mod tests {
 
     /// The reader shares its address and role with that client.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "new stalled connections keep the budget full")]
-    async fn known_issue_refuse_large_reads_while_a_client_keeps_opening_stalled_connections() {
+    async fn admit_large_reads_while_their_own_client_keeps_opening_stalled_connections() {
         let address = allocate_address();
         let admitted_count = count_admitted_reads(address, address).await;
         assert!(

@@ -19,6 +19,7 @@ mod request;
 mod response;
 mod shared_budget;
 mod slow_calls;
+mod stream_memory;
 
 use std::ops::Deref;
 use std::time::Duration;
@@ -45,7 +46,9 @@ pub use crate::grpc::{MetadataService, ResponseFuture, StreamHost, proto};
 pub use crate::origin::reject_foreign_origin;
 pub use crate::request::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS, parse_request};
 pub use crate::response::{BatchResult, ErrorBody, ErrorDetail, RecordBody, SuccessBody, VersionBody};
+pub use crate::shared_budget::{CallerUsage, get_caller_usage};
 pub use crate::slow_calls::{SLOW_CALLS, Slowest};
+pub use crate::stream_memory::{StreamCharge, StreamReservation};
 
 const PATH_PREFIX: &str = "/v1/";
 const MAX_CALL_ID_BYTES: usize = 64;
@@ -92,23 +95,24 @@ async fn repeat_call_id(request: Request, next: middleware::Next) -> Response {
 }
 
 async fn handle_operation(request: Request) -> Result<Response, Failure> {
-    let (mut parts, body) = request.into_parts();
-    // One HTTP/2 connection can have thousands of requests that wait for their bodies.
-    parts.headers = Default::default();
+    let (parts, body) = request.into_parts();
+    let connection = Connection::from_extensions(&parts.extensions);
+    let name = parts.uri.path().strip_prefix(PATH_PREFIX).unwrap_or_default();
+    let endpoint = validate_method(&parts.method).and_then(|()| Ok(request::find_endpoint(name)?));
+    let version = parts.version;
+    // One HTTP/2 connection can have thousands of requests that wait for their bodies. Each would keep a read buffer.
+    drop(parts);
     // The body is read before any rejection: closing a connection with unread data resets it, and the reset
     // can discard the response.
-    let connection = Connection::from_extensions(&parts.extensions);
     let caller = connection.as_ref().map(|connection| connection.usage.clone()).unwrap_or_default();
     let arrived_at = connection.as_ref().map(|connection| connection.find_arrival_time()).unwrap_or_default();
     let BufferedBody { bytes, reservation: _reservation, permit } =
-        get_budgets().body_reader.read_body(&caller, body).await?;
+        get_budgets().body_reader.read_body(&caller, body, version).await?;
     let connection = connection?;
     if !(connection.is_admitted)() {
         return Err(build_overload_error().into());
     }
-    validate_method(&parts.method)?;
-    let name = parts.uri.path().strip_prefix(PATH_PREFIX).unwrap_or_default();
-    let parse_call = |bytes: &[u8]| request::parse_request(name, bytes);
+    let parse_call = endpoint?.parse_json;
     let body =
         serve_call(&connection, arrived_at, bytes, parse_call, |body| Ok(response::encode_json(&body)))
             .await?;

@@ -6,17 +6,19 @@ use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, Weak};
 
 use zonemeta_memory::MemoryAccount;
-use zonemeta_transport::Role;
+use zonemeta_transport::{Role, StallHistory};
 
 /// What the connections of one address and role hold. A certificate states only a role.
 #[derive(Debug, Default)]
-pub(crate) struct CallerUsage {
-    pub request_bytes: AtomicUsize,
-    pub body_bytes: AtomicUsize,
-    pub unsent_bytes: AtomicUsize,
+pub struct CallerUsage {
+    pub(crate) request_bytes: AtomicUsize,
+    pub(crate) body_bytes: AtomicUsize,
+    pub(crate) unsent_bytes: AtomicUsize,
+    pub(crate) stream_bytes: AtomicUsize,
+    pub stalls: StallHistory,
 }
 
-pub(crate) fn get_caller_usage(address: IpAddr, role: Role) -> Arc<CallerUsage> {
+pub fn get_caller_usage(address: IpAddr, role: Role) -> Arc<CallerUsage> {
     type Callers = HashMap<(IpAddr, Role), Weak<CallerUsage>>;
     static CALLERS: LazyLock<Mutex<Callers>> = LazyLock::new(Mutex::default);
     let mut callers = CALLERS.lock().unwrap();
@@ -71,6 +73,11 @@ impl SharedBudget {
             return Err(("address and role", caller_limit_bytes));
         }
         if self.get_total() + size_bytes > limit_bytes { Err(("node", limit_bytes)) } else { Ok(()) }
+    }
+
+    /// For memory that is optional, so that it leaves room for the rest.
+    pub fn is_half_available(&self, caller: &CallerUsage) -> bool {
+        self.check_capacity(caller, self.account.get_limit_bytes() / 2).is_ok()
     }
 
     pub fn create_reservation(&self, caller: &Arc<CallerUsage>) -> Reservation<'_> {

@@ -10,13 +10,15 @@ use crate::Reservation;
 const BORROWING_UNIT_BYTES: usize = 64 << 10;
 
 /// The bytes of a pool that no class has borrowed or is guaranteed. Negative after reservations that cannot be refused.
+/// The second field is their initial value.
 #[derive(Debug)]
 #[repr(align(128))]
-pub(crate) struct FreeBytes(AtomicIsize);
+pub(crate) struct FreeBytes(AtomicIsize, isize);
 
 impl FreeBytes {
     pub fn new(size_bytes: usize) -> Arc<FreeBytes> {
-        Arc::new(FreeBytes(AtomicIsize::new(size_bytes.try_into().unwrap_or(isize::MAX).min(isize::MAX / 2))))
+        let size_bytes = size_bytes.try_into().unwrap_or(isize::MAX).min(isize::MAX / 2);
+        Arc::new(FreeBytes(AtomicIsize::new(size_bytes), size_bytes))
     }
 }
 
@@ -59,6 +61,12 @@ impl MemoryAccount {
         let AccountState { min_bytes, max_bytes, free_bytes, .. } = &*self.0;
         let borrowable_bytes = free_bytes.0.load(Relaxed) + self.count_borrowed_bytes(self.get_used_bytes());
         (min_bytes + borrowable_bytes.max(0) as usize).min(*max_bytes)
+    }
+
+    /// Like [`MemoryAccount::get_limit_bytes`], if only `other` had borrowed from the pool.
+    pub(crate) fn compute_limit_beside(&self, other: &MemoryAccount) -> usize {
+        let borrowable_bytes = self.0.free_bytes.1 - other.count_borrowed_bytes(other.get_used_bytes());
+        self.0.min_bytes + borrowable_bytes.max(0) as usize / BORROWING_UNIT_BYTES * BORROWING_UNIT_BYTES
     }
 
     pub fn get_available_bytes(&self) -> usize {

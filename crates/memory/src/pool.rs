@@ -63,8 +63,10 @@ define_classes! {
     NativeResponses => "native_responses", 2, usable_bytes / 7;
     /// The operations that a proxy executes for native callers, and their results.
     ForwardedOperations => "forwarded_operations", 2, usize::MAX;
-    /// They are never refused here, because a refused connection gets no answer.
-    HttpConnections => "http_connections", 0, usize::MAX;
+    /// Only the catalog displaces them, because a refused connection gets no answer.
+    HttpConnections => "http_connections", 3, usize::MAX;
+    /// What the HTTP library holds outside admitted requests: large headers, and refused or auxiliary streams.
+    HttpStreams => "http_streams", 1, http_unit;
     /// The state of HTTP and gRPC requests in progress, with the start of their bodies and responses.
     HttpRequests => "http_requests", 4, 4 * http_unit;
     /// One body of 4 MiB does not exclude another.
@@ -99,6 +101,12 @@ impl MemoryPool {
     #[inline]
     pub fn get_account(&self, class: MemoryClass) -> &MemoryAccount {
         &self.0[class as usize]
+    }
+
+    /// Returns what HTTP connections may hold. The requests of the other classes end, and so do not lower it.
+    pub fn compute_connection_limit_bytes(&self) -> usize {
+        self.get_account(MemoryClass::HttpConnections)
+            .compute_limit_beside(self.get_account(MemoryClass::Catalog))
     }
 }
 
@@ -154,7 +162,7 @@ mod tests {
         let _catalog = pool.get_account(MemoryClass::Catalog).reserve_bytes(2 * CAPACITY_BYTES);
         for &class in MemoryClass::ALL.iter().filter(|class| class.get_weight() > 0) {
             let account = pool.get_account(class);
-            assert_eq!(account.get_available_bytes(), (16 << 20) / 23 * class.get_weight(), "{class:?}");
+            assert_eq!(account.get_available_bytes(), (16 << 20) / 27 * class.get_weight(), "{class:?}");
             let [mut first, mut second] = [0, 0].map(|size_bytes| account.reserve_bytes(size_bytes));
             assert!(first.try_set_size(4 << 20) && first.try_set_size(8 << 20), "{class:?}");
             assert!(!second.try_set_size(1), "{class:?}");

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 use zonemeta_memory::Reservation;
 use zonemeta_protocol::codec;
 
-use crate::frame_buffer::{FrameBuffer, PARTIAL_FRAME_TIMEOUT, RETAINED_BUFFER_BYTES};
+use crate::frame_buffer::{BUFFER_CHECK_INTERVAL, FrameBuffer, PARTIAL_FRAME_TIMEOUT, RETAINED_BUFFER_BYTES};
 use crate::{ReadHalf, TransportError};
 
 const INITIAL_BUFFER_BYTES: usize = 1 << 10;
@@ -16,6 +16,8 @@ pub struct FrameReader<R = ReadHalf> {
     source: R,
     pub(crate) buffer: FrameBuffer,
     partial_frame_deadline: Option<Instant>,
+    /// When [`FrameReader::wait_for_request`] next checks the buffer.
+    check_at: Option<Instant>,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
@@ -24,7 +26,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     pub(crate) fn with_buffer(source: R, buffer: FrameBuffer) -> FrameReader<R> {
-        FrameReader { source, buffer, partial_frame_deadline: None }
+        FrameReader { source, buffer, partial_frame_deadline: None, check_at: None }
     }
 
     /// Returns the next message, without a system call if it is already buffered. Cancel-safe.
@@ -52,8 +54,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         Ok(())
     }
 
-    /// Like [`FrameReader::wait_for_frame`], with `reservation` for an incomplete request. Without memory for one, it
-    /// returns the request's ID, and discards the request as it arrives.
+    /// Like [`FrameReader::wait_for_frame`], with `reservation` for an incomplete request. Without memory for one, or
+    /// if its sender stalls while memory is short, it returns the request's ID, and discards the request as it arrives.
     pub async fn wait_for_request(
         &mut self,
         reservation: &mut Reservation,
@@ -62,7 +64,20 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             if let Some(refused_id) = self.buffer.reserve_partial_request(reservation)? {
                 return Ok(Some(refused_id));
             }
-            self.receive_bytes().await?;
+            if reservation.get_size_bytes() == 0 && self.buffer.count_spare_bytes() == 0 {
+                self.receive_bytes().await?;
+                continue;
+            }
+            let check_at = *self.check_at.get_or_insert_with(|| Instant::now() + BUFFER_CHECK_INTERVAL);
+            if let Ok(result) = tokio::time::timeout_at(check_at, self.receive_bytes()).await {
+                result?;
+                continue;
+            }
+            self.check_at = None;
+            self.buffer.release_spare_bytes();
+            if let Some(refused_id) = self.buffer.refuse_stalled_request(reservation)? {
+                return Ok(Some(refused_id));
+            }
         }
         Ok(None)
     }

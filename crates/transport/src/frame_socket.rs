@@ -8,7 +8,9 @@ use std::time::Duration;
 use zonemeta_memory::{Reservation, prefetch_range};
 use zonemeta_protocol::{Hello, MonotonicTime};
 
-use crate::frame_buffer::{FrameBuffer, PARTIAL_FRAME_TIMEOUT, RETAINED_BUFFER_BYTES};
+use crate::frame_buffer::{
+    FrameBuffer, PARTIAL_FRAME_TIMEOUT, RETAINED_BUFFER_BYTES, compute_required_capacity,
+};
 use crate::tls_records::RecordLayer;
 use crate::{Role, TransportError};
 
@@ -148,6 +150,28 @@ impl FrameSocket {
         reservation: &mut Reservation,
     ) -> Result<Option<u64>, TransportError> {
         self.input.reserve_partial_request(reservation)
+    }
+
+    /// Call this periodically, with the argument of [`FrameSocket::reserve_partial_request`]. While memory is short, it
+    /// discards a request whose sender has stalled, and returns its ID.
+    pub fn refuse_stalled_request(
+        &mut self,
+        reservation: &mut Reservation,
+    ) -> Result<Option<u64>, TransportError> {
+        self.input.refuse_stalled_request(reservation)
+    }
+
+    /// Returns what [`FrameSocket::release_spare_bytes`] frees.
+    #[inline]
+    pub fn count_spare_bytes(&self) -> usize {
+        self.input.count_spare_bytes()
+            + self.output.capacity().saturating_sub(compute_required_capacity(self.output.len()))
+    }
+
+    /// Frees the capacity that the buffers have kept from earlier frames.
+    pub fn release_spare_bytes(&mut self) {
+        self.input.release_spare_bytes();
+        self.output.shrink_to(compute_required_capacity(self.output.len()));
     }
 
     /// Returns the payload of the next frame, or `None` if no complete frame is buffered.

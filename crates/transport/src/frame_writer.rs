@@ -1,9 +1,11 @@
 //! A queue of encoded frames, bounded in bytes, and the task that writes it to a socket.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
+use std::task::Poll;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -12,14 +14,11 @@ use tokio::sync::Notify;
 use zonemeta_memory::{MemoryAccount, Reservation};
 use zonemeta_protocol::codec;
 
-use crate::frame_buffer::RETAINED_BUFFER_BYTES;
-use crate::{FRAME_HEADER_BYTES, TransportError};
+use crate::frame_buffer::{BUFFER_CHECK_INTERVAL, IDLE_BUFFER_BYTES, RETAINED_BUFFER_BYTES};
+use crate::{FRAME_HEADER_BYTES, StallHistory, TransportError};
 
 /// The part of each queue that its account does not count, so that short queues write to no shared cache line.
 const UNCOUNTED_BYTES: usize = 16 << 10;
-/// While its account is nearly exhausted, a queue that counts toward it is closed after this long without progress.
-const STALL_TIMEOUT: Duration = Duration::from_secs(3);
-const MIN_PROGRESS_BYTES: u64 = 256 << 10;
 
 /// The message was not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -168,22 +167,23 @@ pub struct FrameWriter(Arc<Queue>);
 impl FrameWriter {
     /// Writes until `sink` fails. Each write carries everything that was queued since the previous one.
     pub async fn write_frames(self, sink: impl AsyncWrite + Unpin) -> Result<Infallible, TransportError> {
-        self.write_paced_frames(sink, || None, || 0).await
+        self.write_paced_frames(sink, || None, || 0, &StallHistory::default()).await
     }
 
     /// Like [`FrameWriter::write_frames`], and after each write waits for the result of `get_interval`.
     /// `count_delivered_bytes` returns the total that the remote host has acknowledged. A full socket accepts writes too
-    /// rarely to show progress.
+    /// rarely to show progress. All connections of one caller share `stalls`.
     pub async fn write_paced_frames(
         self,
         mut sink: impl AsyncWrite + Unpin,
         get_interval: impl Fn() -> Option<Duration>,
         count_delivered_bytes: impl Fn() -> u64,
+        stalls: &StallHistory,
     ) -> Result<Infallible, TransportError> {
         let mut buffer = Vec::new();
         loop {
             self.take_frames(&mut buffer).await;
-            self.write_buffer(&mut sink, &buffer, &count_delivered_bytes).await?;
+            self.write_buffer(&mut sink, &buffer, &count_delivered_bytes, stalls).await?;
             buffer.clear();
             buffer.shrink_to(RETAINED_BUFFER_BYTES);
             if let Some(interval) = get_interval() {
@@ -192,10 +192,17 @@ impl FrameWriter {
         }
     }
 
-    /// Waits for frames, and swaps them into `buffer`, which is empty.
+    /// Waits for frames, and swaps them into `buffer`, which is empty. An idle queue frees both buffers.
     async fn take_frames(&self, buffer: &mut Vec<u8>) {
         while buffer.is_empty() {
-            self.0.frames_queued.notified().await;
+            let queued = self.0.frames_queued.notified();
+            if buffer.capacity().max(self.0.state.lock().unwrap().buffer.capacity()) <= IDLE_BUFFER_BYTES {
+                queued.await;
+            } else if tokio::time::timeout(BUFFER_CHECK_INTERVAL, queued).await.is_err() {
+                buffer.shrink_to_fit();
+                self.0.state.lock().unwrap().buffer.shrink_to_fit();
+                continue;
+            }
             let mut state = self.0.state.lock().unwrap();
             std::mem::swap(&mut state.buffer, buffer);
             state.taken_bytes += buffer.len();
@@ -207,34 +214,44 @@ impl FrameWriter {
         sink: &mut (impl AsyncWrite + Unpin),
         buffer: &[u8],
         count_delivered_bytes: impl Fn() -> u64,
+        stalls: &StallHistory,
     ) -> io::Result<()> {
         let mut write = pin!(async {
             sink.write_all(buffer).await?;
             sink.flush().await
         });
-        let mut delivered_bytes = 0;
+        if let Poll::Ready(result) = poll_fn(|context| Poll::Ready(write.as_mut().poll(context))).await {
+            return result.map(|()| self.release_bytes(buffer.len()));
+        }
+        let mut delivered_bytes = count_delivered_bytes();
         loop {
-            if let Ok(result) = tokio::time::timeout(STALL_TIMEOUT, &mut write).await {
+            let stall_limit = stalls.get_limit();
+            if let Ok(result) = tokio::time::timeout(stall_limit.timeout, &mut write).await {
                 break result?;
             }
             let previous_bytes = std::mem::replace(&mut delivered_bytes, count_delivered_bytes());
-            if delivered_bytes < previous_bytes + MIN_PROGRESS_BYTES
+            if delivered_bytes < previous_bytes + stall_limit.min_progress_bytes
                 && let state = self.0.state.lock().unwrap()
                 && state.reservation.get_size_bytes() > 0
                 && state.is_account_filled(3)
             {
+                stalls.record_stall();
                 return Err(io::Error::new(
                     io::ErrorKind::TimedOut,
                     "the remote process has stopped reading",
                 ));
             }
         }
+        self.release_bytes(buffer.len());
+        Ok(())
+    }
+
+    fn release_bytes(&self, size_bytes: usize) {
         let mut state = self.0.state.lock().unwrap();
-        state.taken_bytes -= buffer.len();
+        state.taken_bytes -= size_bytes;
         state.update_reservation();
         drop(state);
         self.0.space_freed.notify_waiters();
-        Ok(())
     }
 }
 

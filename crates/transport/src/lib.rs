@@ -18,6 +18,7 @@ mod identity;
 mod poller;
 mod positional_frames;
 mod resolver;
+mod stall_history;
 mod tls;
 mod tls_handshake;
 mod tls_records;
@@ -38,6 +39,7 @@ pub use frame_writer::{
 pub use identity::{CredentialName, IDENTITY_SUFFIX, Identity, NODE_SERVER_NAME, Role, format_cluster_name};
 pub use poller::{Poller, SocketEvent, Waker};
 pub use resolver::{find_cached_addresses, prefetch_addresses, resolve_address};
+pub use stall_history::{StallHistory, StallLimit};
 pub use tls::{TlsContext, TlsFiles};
 
 /// The largest frame that a client accepts from a node.

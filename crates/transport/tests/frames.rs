@@ -229,7 +229,9 @@ async fn close_stalled_queue_only_while_its_budget_is_nearly_exhausted() {
             let ((sender, writer), (sink, source)) =
                 (create_counted_frame_queue(usize::MAX, &budget), duplex(1 << 10));
             sender.send_message(&"x".repeat(size_kib << 10)).unwrap();
-            tokio::spawn(writer.write_paced_frames(sink, || None, count_delivered_bytes));
+            tokio::spawn(async move {
+                writer.write_paced_frames(sink, || None, count_delivered_bytes, &Default::default()).await
+            });
             (sender, source)
         });
         tokio::time::sleep(Duration::from_secs(7)).await;
@@ -260,5 +262,44 @@ async fn skip_only_large_requests_while_their_account_is_exhausted() {
             assert!(matches!(reader.wait_for_request(&mut reservation).await, Err(TransportError::Closed)));
             assert_eq!(reservation.get_size_bytes(), 0);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_a_stalled_request_only_while_its_account_is_short() {
+    let mut bytes = Vec::new();
+    zonemeta_transport::encode_frame(&(7u64, "x".repeat(900 << 10)), &mut bytes);
+    for (limit_bytes, kib_per_s, expected_id) in
+        [(1 << 20, 1, Some(7)), (1 << 20, 100, None), (2 * MAX_FRAME_BYTES + (1 << 20), 1, None)]
+    {
+        let (account, (mut sink, source)) = (MemoryAccount::with_limit(limit_bytes), duplex(1 << 20));
+        let (mut reader, mut reservation) =
+            (FrameReader::new(source, MAX_FRAME_BYTES), account.reserve_bytes(0));
+        let send_chunks = async {
+            let (prefix, suffix) = bytes.split_at(32 << 10);
+            for chunk in [prefix].into_iter().chain(suffix.chunks(kib_per_s << 10)).take(8) {
+                tokio::io::AsyncWriteExt::write_all(&mut sink, chunk).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(900)).await;
+            }
+        };
+        let refused_id = tokio::select! {
+            result = reader.wait_for_request(&mut reservation) => result.unwrap(),
+            () = send_chunks => None,
+        };
+        assert_eq!(refused_id, expected_id, "limit_bytes={limit_bytes}, kib_per_s={kib_per_s}");
+        assert_eq!(account.get_used_bytes() == 0, expected_id.is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_further_stalled_queues_of_a_caller_sooner() {
+    let (budget, stalls) = (MemoryAccount::with_limit(2 << 20), Default::default());
+    for expected_ms in [3000, 200] {
+        let ((sender, writer), (sink, _source)) =
+            (create_counted_frame_queue(usize::MAX, &budget), duplex(1 << 10));
+        sender.send_message(&"x".repeat(800 << 10)).unwrap();
+        let started_at = tokio::time::Instant::now();
+        writer.write_paced_frames(sink, || None, || 0, &stalls).await.unwrap_err();
+        assert_eq!(started_at.elapsed().as_millis(), expected_ms);
     }
 }

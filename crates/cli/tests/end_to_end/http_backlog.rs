@@ -166,3 +166,46 @@ fn keep_http2_connection_whose_calls_were_cancelled_during_pause() {
         assert_ne!(header[3], GOAWAY, "{}", payload.escape_ascii());
     }
 }
+
+/// The ping is the connection's latest packet.
+#[test]
+fn count_timeout_of_http2_request_from_before_a_later_packet() {
+    const DATA: u8 = 0;
+    const PING: u8 = 6;
+    let cluster = DevCluster::start(3);
+    let (node, client) = (&cluster.nodes[0], cluster.connect_http(0));
+    let bucket = client.create_bucket();
+    let mut stream = TcpStream::connect(&node.http_address).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let ping = encode_http2_frame(PING, 0, 0, &[0; 8]);
+    stream
+        .write_all(
+            &[b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &encode_http2_frame(4, 0, 0, &[])[..], &ping].concat(),
+        )
+        .unwrap();
+    let read_payload = |mut stream: &TcpStream, frame_type: u8| loop {
+        let mut header = [0; 9];
+        stream.read_exact(&mut header).unwrap();
+        let mut payload = vec![0; u32::from_be_bytes([0, header[0], header[1], header[2]]) as usize];
+        stream.read_exact(&mut payload).unwrap();
+        if header[3] == frame_type {
+            return payload;
+        }
+    };
+    read_payload(&stream, PING);
+    send_signal(node.pid, Signal::STOP);
+    wait_for_thread_states(node.pid, 'T');
+    // `POST`, `http`, and then `:path` and `:authority` as literals of HPACK.
+    let headers = [&[0x83, 0x86, 0x04, 14][..], b"/v1/put_object", &[0x01, 9], b"localhost"].concat();
+    let body = json!({ "bucket": bucket, "key": "key", "size": 1, "checksum": "00", "locations": [], "timeout_ms": 1000 });
+    let frames =
+        [encode_http2_frame(1, 4, 1, &headers), encode_http2_frame(DATA, 1, 1, body.to_string().as_bytes())];
+    stream.write_all(&frames.concat()).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    stream.write_all(&ping).unwrap();
+    send_signal(node.pid, Signal::CONT);
+
+    let response = String::from_utf8(read_payload(&stream, DATA)).unwrap();
+    assert!(response.contains("at this node; timeout_ms is 1000"), "{response}");
+    client.get_object(&bucket, "key").expect_error(404, "no_such_key");
+}

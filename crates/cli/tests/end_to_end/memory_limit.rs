@@ -280,25 +280,49 @@ fn stay_within_memory_limit_under_incomplete_frames() {
     assert_eq!((pong.id, pong.result), (1, Ok(Reply::Pong)));
 }
 
-/// journal/bugs/small-requests-exceed-memory-limit.md has the cause.
-#[test]
-#[should_panic(expected = "memory_mib is 128")]
-fn known_issue_exceed_memory_limit_with_incomplete_http_requests() {
+/// Sends `bytes` on each of up to `connection_count` connections, which stay open and are never read.
+fn assert_memory_limit_under_connections(bytes: &[u8], connection_count: usize, interval: Duration) {
+    raise_descriptor_limit();
     let cluster = start_cluster(MEMORY_MIB);
-    // `POST`, `http`, and then `:path` and `:authority` as literals of HPACK.
-    let headers = [&[0x83, 0x86, 0x04, 14][..], b"/v1/put_object", &[0x01, 9], b"localhost"].concat();
-    let send_incomplete_requests = |_| {
+    let send_bytes = |_| {
         let mut socket = TcpStream::connect(&cluster.nodes[0].http_address).unwrap();
-        let mut bytes = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &encode_http2_frame(4, 0, 0, &[])[..]].concat();
-        // Frames of type `HEADERS` with the flag `END_HEADERS`, whose bodies never follow.
-        (0..4000).for_each(|index| bytes.extend(encode_http2_frame(1, 4, 2 * index + 1, &headers)));
-        socket.write_all(&bytes).unwrap();
-        std::thread::sleep(Duration::from_millis(50));
+        // The node may close the connection.
+        _ = socket.write_all(bytes);
+        std::thread::sleep(interval);
         socket
     };
-    let is_within_limit = |_: &u32| read_peak_memory_mib(cluster.nodes[0].pid) < MEMORY_MIB + 16;
-    let _sockets = Vec::from_iter((0..200).take_while(is_within_limit).map(send_incomplete_requests));
+    let is_within_limit = |_: &usize| read_peak_memory_mib(cluster.nodes[0].pid) < MEMORY_MIB + 16;
+    let sockets = Vec::from_iter((0..connection_count).take_while(is_within_limit).map(send_bytes));
     assert_memory_limit(&cluster, MEMORY_MIB);
+    drop(sockets);
+    wait_until(|| cluster.connect_http(0).call_operation("list_buckets", json!({})).check_success());
+}
+
+/// Returns the start of a connection with 4,000 requests to `path`, whose `HEADERS` frames have `flags`.
+fn encode_http2_requests(settings: &[u8], path: &str, flags: u8) -> Vec<u8> {
+    // `POST`, `http`, and then `:path` and `:authority` as literals of HPACK.
+    let headers =
+        [&[0x83, 0x86, 0x04, path.len() as u8][..], path.as_bytes(), &[0x01, 9], b"localhost"].concat();
+    let mut bytes =
+        [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &encode_http2_frame(4, 0, 0, settings)[..]].concat();
+    (0..4000).for_each(|index| bytes.extend(encode_http2_frame(1, flags, 2 * index + 1, &headers)));
+    bytes
+}
+
+#[test]
+fn stay_within_memory_limit_under_incomplete_http_requests() {
+    const END_HEADERS: u8 = 4;
+    let bytes = encode_http2_requests(&[], "/v1/put_object", END_HEADERS);
+    assert_memory_limit_under_connections(&bytes, 200, Duration::from_millis(50));
+}
+
+#[test]
+fn stay_within_memory_limit_under_unread_http2_errors() {
+    const END_HEADERS_AND_STREAM: u8 = 5;
+    /// `SETTINGS_INITIAL_WINDOW_SIZE` is 1.
+    const SETTINGS: [u8; 6] = [0, 4, 0, 0, 0, 1];
+    let bytes = encode_http2_requests(&SETTINGS, "/v1/unknown", END_HEADERS_AND_STREAM);
+    assert_memory_limit_under_connections(&bytes, 60, Duration::from_millis(50));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::{HeaderMap, HeaderValue, Version};
 use axum::response::Response;
 use prost::Message;
 use tonic::Status;
@@ -64,14 +64,14 @@ impl MetadataService {
             let name = Self::find_method_name(request.uri().path()).unwrap_or_default();
             find_method(name).ok_or_else(|| Status::unimplemented("unknown method").into_http())
         });
-        let (connection, body) = (connection.clone(), request.into_body());
+        let (connection, version, body) = (connection.clone(), request.version(), request.into_body());
         match method {
             Ok(method) => Box::pin(async move {
-                let result = serve_method(connection, method, body).await;
+                let result = serve_method(connection, method, body, version).await;
                 Ok(result.unwrap_or_else(|error| build_status(error).into_http()))
             }),
             Err(response) => Box::pin(async move {
-                get_budgets().body_reader.skip_body(body).await;
+                get_budgets().body_reader.skip_body(&connection.usage, body, version).await;
                 Ok(response.map(|()| Body::empty()))
             }),
         }
@@ -101,11 +101,12 @@ async fn serve_method(
     connection: Arc<Connection>,
     method: &'static Method,
     body: Body,
+    version: Version,
 ) -> Result<Response, Error> {
     let arrived_at = connection.find_arrival_time();
     let BufferedBody { bytes, reservation: _reservation, permit } = get_budgets()
         .body_reader
-        .read_body(&connection.usage, body)
+        .read_body(&connection.usage, body, version)
         .await
         .map_err(|failure| failure.error)?;
     let parse_call = |frame: &[u8]| method.parse_call(get_single_message(frame)?);

@@ -11,7 +11,7 @@ use zonemeta_protocol::limits::validate_range;
 pub(crate) use self::batch::BatchRequests;
 use crate::Call;
 use crate::failure::truncate_text;
-use crate::operations::iter_endpoints;
+use crate::operations::{Endpoint, iter_endpoints};
 
 pub const DEFAULT_TIMEOUT_MS: u64 = 5000;
 /// Bounds how long a request holds its memory.
@@ -19,14 +19,14 @@ pub const MAX_TIMEOUT_MS: u64 = 600_000;
 
 /// Parses the JSON body of the operation called `name`. Returns the call and its timeout.
 pub fn parse_request(name: &str, body: &[u8]) -> Result<(Call, Duration), Error> {
-    let Some(endpoint) = iter_endpoints().find(|endpoint| endpoint.name == name) else {
+    (find_endpoint(name)?.parse_json)(body)
+}
+
+pub(crate) fn find_endpoint(name: &str) -> Result<&'static Endpoint, Error> {
+    iter_endpoints().find(|endpoint| endpoint.name == name).ok_or_else(|| {
         let names = iter_endpoints().map(|endpoint| endpoint.name).collect::<Vec<_>>().join(", ");
-        return Err(Error::invalid_argument(format!(
-            "operation is {:?}; expected one of {names}",
-            truncate_text(name)
-        )));
-    };
-    (endpoint.parse_json)(body)
+        Error::invalid_argument(format!("operation is {:?}; expected one of {names}", truncate_text(name)))
+    })
 }
 
 pub(crate) trait ApiRequest: DeserializeOwned {

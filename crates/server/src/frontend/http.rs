@@ -23,20 +23,24 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 use zonemeta_client::Client;
-use zonemeta_http::{Connection, MetadataService, ResponseFuture, StreamHost};
+use zonemeta_http::{Connection, MetadataService, ResponseFuture, StreamCharge, StreamHost};
 use zonemeta_memory::MemoryClass;
 use zonemeta_protocol::MonotonicTime;
 use zonemeta_transport::{accept_stream, read_monotonic_clock};
 
 use super::chunked_stream::ChunkedStream;
+use super::connection_meter::ConnectionMeter;
 use super::{Frontend, RequestWeight, load};
 use crate::monitoring::health::build_health_routes;
+use crate::network::connection_limit::ConnectionLimit;
 use crate::network::listener::AcceptedSocket;
 
 /// Also closes an idle HTTP/1 connection, and is the interval of pings on an idle HTTP/2 connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The requests of a revoked credential that were accepted in time have this much longer to end.
 const REVOKED_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a connection checks whether a growing catalog has lowered the limit of connections.
+const LIMIT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a stopping process waits for its connections. A stream such as gRPC's `Health.Watch` never ends.
 /// A node must exit within the 3 s after its departure during which its peers keep their links suspended.
@@ -76,8 +80,14 @@ async fn wait_for_closing() {
     _ = IS_CLOSING.subscribe().wait_for(|is_closing| *is_closing).await;
 }
 
-async fn wait_for_connection_closing(caller: &zonemeta_http::Caller) {
+async fn wait_for_connection_closing(caller: &zonemeta_http::Caller, limit: &ConnectionLimit) {
+    let wait_for_excess = async {
+        while !limit.is_exceeded() {
+            tokio::time::sleep(LIMIT_CHECK_INTERVAL).await;
+        }
+    };
     tokio::select! {
+        () = wait_for_excess => {}
         () = wait_for_closing() => {}
         () = super::wait_for_revocation_timeout(caller) => {}
     }
@@ -174,6 +184,11 @@ impl Frontend {
         let stream = ChunkedStream::new(stream.read_half, stream.write_half);
         let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
             self.settings.http_requests.inc();
+            let (charge, http1_stream) = match request.version() {
+                hyper::Version::HTTP_2 => (Some(StreamCharge::new(&connection, request.uri().path())), None),
+                _ => (None, Some(stream.clone())),
+            };
+            http1_stream.iter().for_each(|stream| stream.set_request_active(true));
             let response: ResponseFuture = match MetadataService::find_method_name(request.uri().path()) {
                 Some(MetadataService::STREAM_METHOD_NAME) if request.version() == hyper::Version::HTTP_2 => {
                     let host = StreamAdmission { requests: self.settings.http_requests.clone() };
@@ -192,9 +207,14 @@ impl Frontend {
                     Box::pin(router.call(request))
                 }
             };
-            response.inspect_ok(|response| {
-                if zonemeta_http::is_retry_later(response) {
+            response.map_ok(move |response| {
+                if zonemeta_http::is_retry_later(&response) {
                     HTTP_REJECTIONS.inc();
+                }
+                http1_stream.iter().for_each(|stream| stream.set_request_active(false));
+                match charge {
+                    Some(charge) => charge.cover_response(response),
+                    None => response,
                 }
             })
         });
@@ -202,7 +222,10 @@ impl Frontend {
         let serving = async {
             let mut serving = pin!(builder.serve_connection(TokioIo::new(stream.clone()), service));
             // The set polls its future only after a wakeup. Each poll takes a lock that all threads share.
-            let mut closing = FuturesUnordered::from_iter([wait_for_connection_closing(&caller)]);
+            let mut closing = FuturesUnordered::from_iter([wait_for_connection_closing(
+                &caller,
+                &self.http_connection_limit,
+            )]);
             tokio::select! {
                 biased;
                 result = &mut serving => return result,
@@ -220,7 +243,7 @@ impl Frontend {
             read_tcp_info(descriptor).tcpi_bytes_acked
         });
         let result = tokio::select! {
-            result = stream.run_connection(serving) => result.unwrap_or_else(|error| Err(error.into())),
+            result = stream.run_connection(serving, ConnectionMeter::new(connection.clone(), opened_at)) => result.unwrap_or_else(|error| Err(error.into())),
             () = send_timeout => Err("the client does not read a response".into()),
         };
         // The response to a malformed request is still in the buffer.
@@ -271,6 +294,8 @@ fn configure_connection(executor: ChunkedStream) -> auto::Builder<ChunkedStream>
         .auto_date_header(false)
         // Otherwise 21 calls that time out during a pause close the connection.
         .max_pending_accept_reset_streams(4 * MAX_STREAM_COUNT as usize)
+        // Each body frame of a request that was refused unread counts as such an error. `ConnectionMeter` bounds their resets.
+        .max_local_error_reset_streams(None)
         .max_concurrent_streams(MAX_STREAM_COUNT);
     builder
 }

@@ -5,9 +5,12 @@
 
 mod backlog;
 mod chunked_stream;
+mod connection_meter;
 pub(crate) mod http;
 pub(crate) mod load;
 mod node;
+mod pauses;
+mod request_scanner;
 
 use std::net::{IpAddr, TcpListener};
 use std::sync::Arc;
@@ -23,7 +26,9 @@ use zonemeta_memory::{MemoryClass, MemoryPool};
 use zonemeta_transport::{Identity, Role, TlsContext, TransportError};
 
 pub(crate) use self::backlog::RequestWeight;
-pub(crate) use self::http::{CLOSE_TIMEOUT, Monitored, close_http_connections, read_tcp_info, register_http_rejections};
+pub(crate) use self::http::{
+    CLOSE_TIMEOUT, Monitored, close_http_connections, read_tcp_info, register_http_rejections,
+};
 pub(crate) use self::node::start_node_frontend;
 use crate::lifecycle::process::{build_runtime, exit_with_error, spawn_thread};
 use crate::monitoring::log_limiter::LogLimiter;
@@ -33,7 +38,7 @@ use crate::network::listener::{AcceptedSocket, accept_sockets};
 
 /// The number of HTTP connections follows the memory limit too. Each has this much of the maximum of requests, which only
 /// HTTP/2 or large bodies can therefore reach.
-pub(crate) const REQUEST_BYTES_PER_HTTP_CONNECTION: usize = 16 << 10;
+const REQUEST_BYTES_PER_HTTP_CONNECTION: usize = 16 << 10;
 const CLUSTER_ID_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The listeners share a thread with requests, so one round of its scheduler can take 100 ms.
 const ACCEPT_BATCH_SIZE: u32 = 32;
@@ -42,6 +47,13 @@ const ACCEPT_BATCH_SIZE: u32 = 32;
 const MAX_REVOKED_CONNECTION_COUNT: usize = 64;
 /// A revoked credential's connection answers with denials for this long, and closes once its requests have ended.
 const REVOKED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// It falls as the catalog fills the pool.
+pub(crate) fn compute_max_http_connection_count(memory: &MemoryPool) -> usize {
+    let request_bytes = memory.get_account(MemoryClass::HttpRequests).get_max_bytes();
+    (request_bytes / REQUEST_BYTES_PER_HTTP_CONNECTION)
+        .min(memory.compute_connection_limit_bytes() / http::CONNECTION_BYTES)
+}
 
 /// Returns once the connection of `caller` must start to close.
 pub(crate) async fn wait_for_revocation_timeout(caller: &Caller) {
@@ -107,6 +119,7 @@ impl Frontend {
             let mut config = ClientConfig { cancels_abandoned_operations: true, ..settings.client.clone() };
             (config.core.has_bucket_shares, config.core.memory) = (true, settings.memory.clone());
             let client = runtime.block_on(async { Client::new(config) })?;
+            runtime.spawn(pauses::detect_pauses());
             runtime.spawn(http::stop_operations_before_exit(client.clone()));
             let (handle, thread_client) = (runtime.handle().clone(), client.clone());
             spawn_thread(format!("frontend-{index}"), move || {
@@ -116,15 +129,17 @@ impl Frontend {
             })?;
             anyhow::Ok(FrontendThread { runtime: handle, client })
         };
-        let max_http_count = settings.memory.get_account(MemoryClass::HttpRequests).get_max_bytes()
-            / REQUEST_BYTES_PER_HTTP_CONNECTION;
+        let (memory, max_count) = (settings.memory.clone(), settings.max_connection_count);
+        let http_connection_limit = ConnectionLimit::with_varying_count(move || {
+            compute_max_http_connection_count(&memory).min(max_count)
+        });
         let threads: Vec<_> = (0..settings.thread_count).map(start_thread).collect::<Result<_, _>>()?;
         let credentials = follow_credentials(&threads[0].runtime, settings.client.clone())?;
         Ok(Arc::new(Frontend {
             threads,
             credentials,
             native_connection_limit: ConnectionLimit::new(settings.max_connection_count),
-            http_connection_limit: ConnectionLimit::new(settings.max_connection_count.min(max_http_count)),
+            http_connection_limit,
             revoked_connection_limit: ConnectionLimit::new(MAX_REVOKED_CONNECTION_COUNT),
             log_limiter: LogLimiter::default(),
             settings,

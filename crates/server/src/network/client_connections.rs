@@ -26,6 +26,8 @@ const RESPONSE_QUEUE_BYTES: usize = 4 << 20;
 /// With this many in all of a worker's connections, or half of what the pool allows, every blocked one has its large
 /// replies rejected. With twice this constant, the longest queues are closed.
 const WORKER_QUEUE_BYTES: usize = 32 << 20;
+/// The workers' sockets together keep spare capacity up to the maximum of native responses divided by this.
+const SPARE_BYTES_DIVISOR: usize = 4;
 /// A commit takes several rounds on two nodes, so a round that follows the lower bound lasts about a millisecond. The
 /// upper bound leaves the worker half of its time, however many connections overload it.
 const READS_PER_ROUND: RangeInclusive<usize> = 32..=512;
@@ -43,6 +45,7 @@ const DELAYED_ACK_TIMEOUT: Duration = Duration::from_millis(36);
 pub(crate) const OVERLOADED: Rejection = Rejection::Overloaded { retry_after_ms: 50 };
 
 struct ClientState {
+    connection: ConnectionId,
     permit: ClientPermit,
     _registration: CallerRegistration,
     partial_request: Reservation,
@@ -87,11 +90,12 @@ struct Router {
 
 impl ClientConnections {
     pub fn new(host: Arc<Host>, worker_index: usize) -> ClientConnections {
+        let account = host.process.settings.memory.get_account(MemoryClass::NativeResponses);
+        let mut sockets = SocketSet::new(host.process.clone(), RESPONSE_QUEUE_BYTES);
+        sockets.max_spare_bytes = account.get_max_bytes() / SPARE_BYTES_DIVISOR / host.inboxes.len();
         ClientConnections {
-            sockets: SocketSet::new(host.process.clone(), RESPONSE_QUEUE_BYTES),
-            response_memory: ChunkedReservation::new(
-                host.process.settings.memory.get_account(MemoryClass::NativeResponses),
-            ),
+            sockets,
+            response_memory: ChunkedReservation::new(account),
             next_token: worker_index as u64,
             router: Router {
                 worker_index,
@@ -112,6 +116,7 @@ impl ClientConnections {
     pub fn add_socket(&mut self, poller: &Poller, socket: FrameSocket, permit: ClientPermit) {
         let (pacer, memory) = (WritePacer::default(), &self.router.host.process.settings.memory);
         let state = ClientState {
+            connection: ConnectionId(self.next_token),
             _registration: self.router.host.slow_log.register_caller(
                 ConnectionId(self.next_token),
                 &socket,
@@ -139,7 +144,13 @@ impl ClientConnections {
     }
 
     pub fn sweep_sockets(&mut self, now: MonotonicTime) {
-        self.sockets.sweep_sockets(now, |_| Ok(()));
+        self.sockets.sweep_sockets(now, |Entry { socket, state, .. }| {
+            if let Some(refused_id) = socket.refuse_stalled_request(&mut state.partial_request)? {
+                state.unanswered_count += 1;
+                self.router.reject_request(state.connection, refused_id, OVERLOADED);
+            }
+            Ok(())
+        });
         self.response_memory.refresh_limit();
     }
 

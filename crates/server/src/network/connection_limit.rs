@@ -13,7 +13,7 @@ const FREE_COUNT_FACTOR: usize = 8;
 pub(crate) type Caller = (IpAddr, Role);
 
 pub(crate) struct ConnectionLimit {
-    max_count: usize,
+    get_max_count: Box<dyn Fn() -> usize + Send + Sync>,
     counts: Mutex<ConnectionCounts>,
 }
 
@@ -28,7 +28,18 @@ pub(crate) struct ConnectionPermit(Arc<ConnectionLimit>, Caller);
 
 impl ConnectionLimit {
     pub fn new(max_count: usize) -> Arc<ConnectionLimit> {
-        Arc::new(ConnectionLimit { max_count, counts: Mutex::default() })
+        ConnectionLimit::with_varying_count(move || max_count)
+    }
+
+    pub fn with_varying_count(
+        get_max_count: impl Fn() -> usize + Send + Sync + 'static,
+    ) -> Arc<ConnectionLimit> {
+        Arc::new(ConnectionLimit { get_max_count: Box::new(get_max_count), counts: Mutex::default() })
+    }
+
+    /// Whether the limit has fallen below the number of open connections.
+    pub fn is_exceeded(&self) -> bool {
+        self.count_connections() > (self.get_max_count)()
     }
 
     pub fn count_connections(&self) -> usize {
@@ -37,13 +48,12 @@ impl ConnectionLimit {
 
     /// The error is the warning to log for the closed connection.
     pub fn acquire_permit(self: &Arc<Self>, caller: Caller) -> Result<ConnectionPermit, String> {
-        let mut counts = self.counts.lock().unwrap();
+        let (max_count, mut counts) = ((self.get_max_count)(), self.counts.lock().unwrap());
         let caller_count = counts.by_caller.get(&caller).copied().unwrap_or(0);
-        if caller_count >= FREE_COUNT_FACTOR * (self.max_count - counts.total) {
+        if caller_count >= FREE_COUNT_FACTOR * max_count.saturating_sub(counts.total) {
             let (address, role) = caller;
             return Err(format!(
-                "closed a connection at the limit of {}; {caller_count} are from {address} with role {role}",
-                self.max_count
+                "closed a connection at the limit of {max_count}; {caller_count} are from {address} with role {role}"
             ));
         }
         counts.total += 1;

@@ -19,6 +19,8 @@ pub(crate) struct Entry<T> {
     is_queued: bool,
     /// This socket's part of [`SocketSet::queued_bytes`].
     counted_bytes: usize,
+    /// Its part of [`SocketSet::spare_bytes`].
+    spare_bytes: usize,
 }
 
 /// Any error closes only its socket. Tokens are never reused.
@@ -29,6 +31,9 @@ pub(crate) struct SocketSet<T> {
     pub entries: FxHashMap<u64, Box<Entry<T>>>,
     /// The unwritten bytes of all sockets, as of the latest event or write of each.
     pub queued_bytes: usize,
+    /// The capacity that the sockets' buffers keep for later frames. A socket that would exceed the limit keeps none.
+    spare_bytes: usize,
+    pub max_spare_bytes: usize,
     readable_tokens: VecDeque<u64>,
     buffers: SocketBuffers,
 }
@@ -40,6 +45,8 @@ impl<T> SocketSet<T> {
             max_queued_bytes,
             entries: FxHashMap::default(),
             queued_bytes: 0,
+            spare_bytes: 0,
+            max_spare_bytes: usize::MAX,
             readable_tokens: VecDeque::new(),
             buffers: SocketBuffers::default(),
         }
@@ -48,8 +55,15 @@ impl<T> SocketSet<T> {
     /// The socket starts as readable, because frames may have arrived with its handshake.
     pub fn add_socket(&mut self, poller: &Poller, token: u64, socket: FrameSocket, state: T) {
         let result = poller.add_socket(&socket, token);
-        let entry =
-            Entry { socket, state, is_readable: true, is_closed: false, is_queued: false, counted_bytes: 0 };
+        let entry = Entry {
+            socket,
+            state,
+            is_readable: true,
+            is_closed: false,
+            is_queued: false,
+            counted_bytes: 0,
+            spare_bytes: 0,
+        };
         self.entries.insert(token, Box::new(entry));
         self.update_entry(token, |_, _| Ok(result?));
     }
@@ -111,8 +125,13 @@ impl<T> SocketSet<T> {
         now: MonotonicTime,
         mut check_entry: impl FnMut(&mut Entry<T>) -> Result<(), TransportError>,
     ) {
+        // Idle sockets would otherwise keep all of the limit.
+        let releases_buffers = self.spare_bytes > self.max_spare_bytes / 2;
         for token in self.entries.keys().copied().collect::<Vec<_>>() {
             self.update_entry(token, |entry, _| {
+                if releases_buffers {
+                    entry.socket.release_spare_bytes();
+                }
                 entry.socket.check_partial_frame(now)?;
                 check_entry(entry)
             });
@@ -133,12 +152,18 @@ impl<T> SocketSet<T> {
         update: impl FnOnce(&mut Entry<T>, &mut SocketBuffers) -> Result<(), TransportError>,
     ) {
         let Some(entry) = self.entries.get_mut(&token) else { return };
+        self.spare_bytes -= entry.spare_bytes;
         if let Err(error) = update(entry, &mut self.buffers) {
             self.process.log_limiter.log_connection_error(entry.socket.describe_remote_address(), &error);
             self.queued_bytes -= entry.counted_bytes;
             self.entries.remove(&token);
             return;
         }
+        if self.spare_bytes + entry.socket.count_spare_bytes() > self.max_spare_bytes {
+            entry.socket.release_spare_bytes();
+        }
+        entry.spare_bytes = entry.socket.count_spare_bytes();
+        self.spare_bytes += entry.spare_bytes;
         let queued_bytes = entry.socket.count_queued_bytes();
         self.queued_bytes =
             self.queued_bytes + queued_bytes - std::mem::replace(&mut entry.counted_bytes, queued_bytes);

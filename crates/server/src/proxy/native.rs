@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use zonemeta_client::{
     Client, ForwardedRequest, Forwarder, OperationLabel, Options, PROXY_REFUSAL, ReplySink, find_proxy_error,
 };
-use zonemeta_http::{Caller, Execution, MAX_TIMEOUT_MS, SLOW_CALLS};
+use zonemeta_http::{Caller, Execution, MAX_TIMEOUT_MS, SLOW_CALLS, get_caller_usage};
 use zonemeta_memory::MemoryClass;
 use zonemeta_protocol::codec::Positional;
 use zonemeta_protocol::{
@@ -21,7 +21,7 @@ use zonemeta_protocol::{
     Request, RequestBody, Response,
 };
 use zonemeta_transport::{
-    Connection, FrameReader, FrameSender, Handshake, SendError, TransportError, accept,
+    Connection, FrameReader, FrameSender, Handshake, Role, SendError, TransportError, accept,
     create_counted_frame_queue,
 };
 
@@ -146,6 +146,7 @@ impl Proxy {
             self.frontend.identify_caller(stream.remote_identity, remote_address.ip(), permit);
         let Some((caller, _permit)) = identification.await else { return };
         let caller = Arc::new(caller);
+        let usage = get_caller_usage(remote_address.ip(), Role::from_identity(stream.remote_identity));
         let account = self.frontend.settings.memory.get_account(MemoryClass::NativeResponses);
         let (responses, writer) = create_counted_frame_queue(MAX_UNSENT_BYTES, account);
         let connection = CallerConnection {
@@ -166,6 +167,7 @@ impl Proxy {
             stream.write_half,
             || connection.get_write_interval(),
             || read_tcp_info(descriptor).tcpi_bytes_acked,
+            &usage.stalls,
         );
         // The set polls its future only after a wakeup.
         let mut revocation = FuturesUnordered::from_iter([connection.wait_until_revoked_and_idle()]);
@@ -274,7 +276,8 @@ impl CallerConnection {
             return Ok(());
         }
         let size_bytes = LIMITED_TASK_BYTES + operation.estimate_memory().request_bytes;
-        let permit = self.limited_permits.clone().try_acquire_many_owned(size_bytes as u32).map_err(|_| OVERLOADED)?;
+        let permit =
+            self.limited_permits.clone().try_acquire_many_owned(size_bytes as u32).map_err(|_| OVERLOADED)?;
         let (caller, client, responses) = (self.caller.clone(), self.client.clone(), self.responses.clone());
         tokio::spawn(async move {
             let (is_read, started_at) = (operation.is_read(), Instant::now());

@@ -263,7 +263,7 @@ mod tests {
     use zonemeta_memory::{MemoryClass, Reservation};
 
     use super::*;
-    use crate::frontend::REQUEST_BYTES_PER_HTTP_CONNECTION;
+    use crate::frontend::compute_max_http_connection_count;
     use crate::frontend::http::CONNECTION_BYTES;
 
     const MEMORY_MIBS: [usize; 9] = [128, 256, 512, 1024, 1500, 1791, 1792, 2500, 4096];
@@ -296,21 +296,27 @@ mod tests {
         (settings, options)
     }
 
-    /// Reserves the catalog and the HTTP connections, which are never refused, and then fills every other class.
+    /// Reserves the catalog and the HTTP connections that their limit admits, and then fills every other class.
     fn assert_memory_limit(memory_mib: usize, has_full_catalog: bool, has_all_connections: bool) {
         let (settings, options) = build_limited_settings(memory_mib);
-        let connection_count = settings.memory.get_account(MemoryClass::HttpRequests).get_max_bytes()
-            / REQUEST_BYTES_PER_HTTP_CONNECTION;
-        let connections = (settings.memory.get_account(MemoryClass::HttpConnections))
+        let memory = &settings.memory;
+        let catalog = memory
+            .get_account(MemoryClass::Catalog)
+            .reserve_bytes(usize::from(has_full_catalog) * settings.catalog_bytes);
+        let connection_count = compute_max_http_connection_count(memory);
+        assert!(connection_count >= 50, "memory_mib={memory_mib} admits {connection_count} connections");
+        let connections = (memory.get_account(MemoryClass::HttpConnections))
             .reserve_bytes(usize::from(has_all_connections) * connection_count * CONNECTION_BYTES);
         let fill_class = |&class: &MemoryClass| {
-            let account = settings.memory.get_account(class);
-            account.reserve_bytes(match class {
-                MemoryClass::Catalog => usize::from(has_full_catalog) * settings.catalog_bytes,
-                _ => account.get_available_bytes(),
+            let account = memory.get_account(class);
+            account.reserve_bytes(if class == MemoryClass::Catalog {
+                0
+            } else {
+                account.get_available_bytes()
             })
         };
-        let reservations = Vec::from_iter(MemoryClass::ALL.iter().map(fill_class).chain([connections]));
+        let reservations =
+            Vec::from_iter(MemoryClass::ALL.iter().map(fill_class).chain([catalog, connections]));
         let total_bytes = RESERVED_MEMORY_BYTES
             + divide_resources(&build_limited_config(memory_mib)).1
             + options.cache_bytes
@@ -344,11 +350,13 @@ mod tests {
         );
     }
 
-    /// journal/bugs/catalog-exceeds-memory-limit.md has the cause.
     #[test]
-    #[should_panic(expected = "bytes at memory_mib=256")]
-    fn known_issue_overdraw_pool_with_full_catalog_and_http_connections() {
-        assert_memory_limit(256, true, true);
+    fn fit_the_http_connections_beside_any_catalog() {
+        for memory_mib in MEMORY_MIBS {
+            assert_memory_limit(memory_mib, false, true);
+            assert_memory_limit(memory_mib, true, true);
+        }
+        assert_eq!(compute_max_http_connection_count(&build_limited_settings(256).0.memory), 3276);
     }
 
     #[test]
