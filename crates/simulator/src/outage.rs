@@ -10,7 +10,7 @@ use crate::process::StopKind;
 use crate::scenario::get_zone;
 use crate::time::{MILLISECOND, Nanos, SECOND};
 use crate::waits::{EARLIER_FAILURE_DELAY, ExposedNodes, LINK_RESUMPTION_TIME};
-use crate::world::{CheckResult, World, get_node_index};
+use crate::world::{CheckResult, World, get_node_id, get_node_index};
 
 /// The guaranteed time from the loss of a zone until every shard accepts writes.
 const FAILOVER_TIMEOUT: Nanos = 10 * SECOND;
@@ -222,10 +222,17 @@ impl World {
                 member.map.get_map().find_node(id).is_none() && arbiters.any(|arbiter| arbiter == id)
             })
         };
+        // `status` also names the arbiters that keep a node from receiving a replica.
+        let missing_replica_waits = self.machines.iter().enumerate().flat_map(|(node, machine)| {
+            let threads = machine.get_member().into_iter().flat_map(|member| &member.workers);
+            let statuses = threads.flat_map(|thread| thread.worker.list_waiting_replicas());
+            statuses.flat_map(|status| status.awaited_nodes).map(move |id| (get_node_id(node), id))
+        });
         let mut awaited = replicas
             .values()
             .flatten()
             .flat_map(|(observer_id, status)| status.awaited_nodes.iter().map(|&id| (*observer_id, id)))
+            .chain(missing_replica_waits.filter(|&(observer_id, id)| is_removed_arbiter(observer_id, id)))
             .filter(|&(observer_id, id)| match is_removed_arbiter(observer_id, id) {
                 true => {
                     self.waits.may_wait_for_removed_arbiter(get_node_index(observer_id), get_node_index(id))
@@ -233,7 +240,9 @@ impl World {
                 false => is_unavailable,
             })
             .map(|(_, id)| get_node_index(id));
-        if let Some(node) = awaited.find(|&node| self.machines[node].conditions.is_switched_off) {
+        let retired_node = awaited.find(|&node| self.machines[node].conditions.is_switched_off);
+        drop(awaited);
+        if let Some(node) = retired_node {
             self.activity.add_count("waivers_of_retired_nodes", 1);
             self.waive_node(node);
         }

@@ -77,7 +77,7 @@ impl Worker {
 
     /// Returns a status for each replica that the map gives this worker and that does not exist yet, while a link that it
     /// may need waits for arbiters that are down. No other status names those.
-    pub(super) fn list_waiting_replicas(&self) -> Vec<ReplicaStatus> {
+    pub fn list_waiting_replicas(&self) -> Vec<ReplicaStatus> {
         // Without the controller, the map may lack the shard's leader.
         let (context, is_map_stale) = (&self.context, self.is_controller_silent());
         let build_status = |group: &ShardDescriptor| {
