@@ -26,12 +26,22 @@ pub(super) struct DelayEstimator {
     base_round_trip: Duration,
     /// The estimate minus `base_round_trip`.
     excess_delay: Duration,
+    /// How much longer than earlier ones the latest heartbeat took to arrive. While a queue grows fast, an echo can take many
+    /// times as long as the queue has existed, so this is its only timely sign.
+    inbound_delay: Duration,
     /// `None` before the first sample.
     sampled_at: Option<MonotonicTime>,
 }
 
 impl DelayEstimator {
+    /// Both intervals are since the previous heartbeat, each on its node's clock.
+    pub fn record_arrival(&mut self, send_interval: Duration, arrival_interval: Duration) {
+        self.inbound_delay = (self.inbound_delay + arrival_interval).saturating_sub(send_interval);
+    }
+
     pub fn record_round_trip(&mut self, now: MonotonicTime, round_trip: Duration) {
+        // This also removes the drift of the two clocks.
+        self.inbound_delay = self.inbound_delay.min(round_trip.saturating_sub(self.base_round_trip));
         let Some(sampled_at) = self.sampled_at.replace(now) else {
             (self.samples, self.base_round_trip) = ([round_trip; SAMPLE_COUNT], round_trip);
             return;
@@ -53,14 +63,14 @@ impl DelayEstimator {
         self.base_round_trip + self.excess_delay
     }
 
-    /// Like [`DelayEstimator::get_round_trip`], but follows a fall at once.
+    /// Like [`DelayEstimator::get_round_trip`], but follows a fall and the latest heartbeat's inbound delay at once.
     pub fn get_current_round_trip(&self) -> Duration {
-        self.get_round_trip().min(self.samples[0])
+        self.get_round_trip().min(self.samples[0]).max(self.inbound_delay)
     }
 
-    /// Returns the queueing delay of the latest sample alone.
+    /// Returns the queueing delay of the latest sample or heartbeat alone.
     pub fn get_latest_delay(&self) -> Duration {
-        self.samples[0].saturating_sub(self.base_round_trip)
+        self.samples[0].saturating_sub(self.base_round_trip).max(self.inbound_delay)
     }
 
     pub fn get_queueing_delay(&self) -> Duration {

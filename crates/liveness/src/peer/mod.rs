@@ -364,6 +364,10 @@ impl Peer {
         if previous.is_some_and(|previous| previous.sent_at > sent_at) {
             return false;
         }
+        if let Some(previous) = previous {
+            let arrival_interval = (now - socket_delay) - (previous.received_at - previous.socket_delay);
+            self.delay.record_arrival(sent_at - previous.sent_at, arrival_interval);
+        }
         let echoed_time = heartbeat.echo.map(|echo| echo.sent_at);
         if let Some(previous) = previous.filter(|previous| round.checked_sub(1) == Some(previous.round)) {
             self.repeated_echoes =

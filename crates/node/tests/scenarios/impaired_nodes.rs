@@ -110,6 +110,26 @@ fn send_fewer_heartbeats_the_longer_the_queue_is() {
     });
 }
 
+#[test]
+fn send_fewer_heartbeats_before_an_echo_has_crossed_a_growing_queue() {
+    let (mut cluster, [node_id, ..]) = Cluster::start();
+    // The network delivers a tenth of the heartbeats, so the first echo of one from this time on takes 5 s.
+    let queue = cluster.network.hold_packets(|header| header.kind == Kind::NodeHeartbeat);
+    let start = cluster.time;
+    for _ in 0..80 {
+        cluster.run_for(50 * MILLISECOND);
+        cluster.network.release_packets_until(queue, start + (cluster.time - start) / 10);
+    }
+    let heartbeats = cluster.list_packets(start + 3 * SECOND, |header| {
+        header.kind == Kind::NodeHeartbeat && header.from == node_id
+    });
+    assert!(
+        heartbeats.len() <= 10,
+        "heartbeat_count={}; expected a quarter of the usual 40",
+        heartbeats.len()
+    );
+}
+
 fn announce_drained_nodes(cluster: &mut Cluster, drained_nodes: &[NodeId]) {
     for node_id in cluster.list_node_ids() {
         let is_drained = drained_nodes.contains(&node_id);

@@ -174,6 +174,12 @@ impl Network {
         self.in_flight.append(packets);
     }
 
+    /// Like [`Network::release_packets`], for those that were sent before `time`, if any.
+    pub fn release_packets_until(&mut self, rule_id: RuleId, time: Duration) {
+        let packets = &mut self.rules.get_mut(&rule_id).expect("the rule exists").packets;
+        self.in_flight.extend(packets.extract_if(.., |packet| packet.header.sent_at < time));
+    }
+
     pub fn remove_rule(&mut self, rule_id: RuleId) {
         self.rules.remove(&rule_id);
     }
