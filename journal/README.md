@@ -85,6 +85,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [The node's duties leave the worker](node-duties.md)
 - [One verdict on a node's health](one-health-verdict.md)
 - [A send window for each peer link](peer-send-window.md)
+- [A floor for the send window](window-floor.md)
 - [The planner](planner.md)
 - [A profile-guided build](profile-guided-build.md)
 - [Promise check](promise-check.md)

@@ -151,6 +151,12 @@ impl PeerFrame {
         matches!(self.0, FrameBody::Join(_))
     }
 
+    /// Whether the sender measures when the peer reads this frame, which must then not depend on later ones.
+    pub fn is_timed_marker(&self) -> bool {
+        matches!(self.0, FrameBody::Probe(probe)
+            if probe.find_marker().is_some_and(|marker| marker.is_urgent) && probe.build_response().is_some())
+    }
+
     /// Returns each worker's part of the frame, with the worker's index.
     pub fn split_by_worker(self, assignment: &WorkerAssignment) -> Vec<(usize, PeerFrame)> {
         let worker_count = assignment.get_worker_count();

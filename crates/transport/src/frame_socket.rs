@@ -43,6 +43,8 @@ pub struct FrameSocket {
     /// Queued frames, of which the first `written_bytes` are in the kernel or in `blocked_records`.
     output: Vec<u8>,
     written_bytes: usize,
+    /// The ascending offsets in `output` at which a TLS record ends, if the next write reaches them.
+    record_ends: Vec<usize>,
     /// TLS records that the kernel has not accepted.
     blocked_records: Vec<u8>,
     is_write_blocked: bool,
@@ -72,6 +74,7 @@ impl FrameSocket {
             partial_frame_since: None,
             output: Vec::new(),
             written_bytes: 0,
+            record_ends: Vec::new(),
             blocked_records: Vec::new(),
             is_write_blocked: false,
         }
@@ -195,6 +198,11 @@ impl FrameSocket {
         self.output.extend_from_slice(frames);
     }
 
+    /// Lets the remote end read the queued frames before later ones have arrived. It decrypts only whole TLS records.
+    pub fn end_record(&mut self) {
+        self.record_ends.push(self.output.len());
+    }
+
     pub fn count_queued_bytes(&self) -> usize {
         self.output.len() - self.written_bytes + self.blocked_records.len()
     }
@@ -212,7 +220,13 @@ impl FrameSocket {
             let mut chunks = self.output[self.written_bytes..].chunks(CHUNK_BYTES);
             while let Some(chunk) = chunks.next().filter(|_| self.blocked_records.is_empty()) {
                 buffers.encrypted.clear();
-                tls.encrypt_bytes(chunk, &mut buffers.encrypted)?;
+                let (mut start, chunk_end) = (self.written_bytes, self.written_bytes + chunk.len());
+                for &end in self.record_ends.iter().chain([&chunk_end]) {
+                    if start < end && end <= chunk_end {
+                        tls.encrypt_bytes(&self.output[start..end], &mut buffers.encrypted)?;
+                        start = end;
+                    }
+                }
                 let accepted_bytes = write_available(&self.socket, &buffers.encrypted)?;
                 self.blocked_records = buffers.encrypted[accepted_bytes..].to_vec();
                 self.written_bytes += chunk.len();
@@ -220,6 +234,7 @@ impl FrameSocket {
         } else {
             self.written_bytes += write_available(&self.socket, &self.output[self.written_bytes..])?;
         }
+        self.record_ends.clear();
         self.is_write_blocked = self.count_queued_bytes() > 0;
         // Each byte is moved at most once on average, however slowly the remote end reads.
         if 2 * self.written_bytes >= self.output.len() {

@@ -1,6 +1,7 @@
 //! One worker's link to one peer. Control messages leave at once. Data leaves while the [window] has room, and
 //! otherwise waits in a [queue] that shards share. docs/design/peer-links.md describes the whole design.
 
+mod floor;
 mod fragment;
 mod queue;
 mod window;

@@ -2,7 +2,8 @@
 //! waits for no more than that, in whichever socket or router it queues.
 //!
 //! The sender follows its data with *markers*, which the peer returns. A marker that returns within the target latency
-//! lets the window grow to what the link delivers in that latency. A later one at least halves it.
+//! lets the window grow to what the link delivers in that latency. A later one at least halves it, down to its
+//! [floor](super::floor).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,8 +11,10 @@ use std::time::Duration;
 use zonemeta_liveness::Marker;
 use zonemeta_protocol::MonotonicTime;
 
+use super::floor::{MarkerSample, RATE_SAMPLE_BYTES, WindowFloor};
+
 /// The target latency is this, plus twice the latency of an empty link.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
+pub(super) const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// Carries 1 Gbit/s over a round trip of 100 ms.
 pub const MAX_SEND_WINDOW_BYTES: usize = 16 << 20;
 /// The initial window over the smallest.
@@ -25,8 +28,8 @@ const SIZE_DECAY_DIVISOR: usize = 32;
 const LATENCY_DECAY_DIVISOR: u32 = 1024;
 /// A round trip that lasts for this many ticks without a backlog is not caused by the worker's data.
 const UNLOADED_TICK_COUNT: u32 = 40;
-/// Neither is a latency that this many markers have with the smallest window. Links that share a bottleneck have halved
-/// their windows by then. Otherwise each would take the queue of the others for its base, and lengthen it.
+/// Neither is a latency that this many markers have with the smallest window, unless heartbeats show a queue.
+/// Links that share a bottleneck would each take the queue of the others for their base, and lengthen it.
 const MINIMAL_SAMPLE_COUNT: u32 = 3;
 
 /// The number of consecutive samples, and the lowest.
@@ -49,11 +52,14 @@ struct SentMarker {
     acknowledged: (u64, MonotonicTime),
     /// Whether the window had its smallest size for the data before the marker.
     is_minimal: bool,
+    /// From [`SendWindow::take_leading_marker`].
+    is_leading: bool,
 }
 
 pub(crate) struct SendWindow {
     initial_bytes: usize,
     size_bytes: usize,
+    floor: WindowFloor,
     /// Offsets count the data since the window's creation.
     sent_offset: u64,
     marked_offset: u64,
@@ -64,6 +70,8 @@ pub(crate) struct SendWindow {
     is_minimal: bool,
     /// The round trip of heartbeats, without queues.
     network_round_trip: Duration,
+    /// Of heartbeats.
+    queueing_delay: Duration,
     /// The latency that remained with the smallest window, or without any backlog. Other traffic or a slow peer causes
     /// it, so sending less would only starve the link.
     base_latency: Duration,
@@ -79,12 +87,14 @@ impl SendWindow {
         SendWindow {
             initial_bytes,
             size_bytes: initial_bytes,
+            floor: WindowFloor::default(),
             sent_offset: 0,
             marked_offset: 0,
             acknowledged: Default::default(),
             markers: VecDeque::new(),
             is_minimal: false,
             network_round_trip,
+            queueing_delay: Duration::ZERO,
             base_latency: Duration::ZERO,
             minimal_latencies: LastingDelay::default(),
             unloaded_round_trips: LastingDelay::default(),
@@ -137,17 +147,20 @@ impl SendWindow {
             self.acknowledged.1 = now;
         }
         self.sent_offset += size_bytes as u64;
-        self.is_minimal = self.size_bytes == self.get_min_bytes();
+        self.is_minimal = self.size_bytes <= self.get_min_bytes().max(self.floor.get_size_bytes());
     }
 
     pub fn is_marker_due(&self) -> bool {
+        let ends_rate_sample =
+            |sent: &SentMarker| sent.is_leading && self.sent_offset - sent.marker.offset >= RATE_SAMPLE_BYTES;
         (self.sent_offset - self.marked_offset) as usize >= self.compute_marker_interval_bytes()
+            || self.markers.back().is_some_and(ends_rate_sample)
     }
 
     /// Returns the marker to send after the recorded data, if any. `is_blocked` says that more data waits. A marker covers
     /// all earlier data, delivered or lost, so a lost marker is repeated and no data ever is.
     pub fn take_marker(&mut self, now: MonotonicTime, is_blocked: bool) -> Option<Marker> {
-        let is_awaited = self.markers.iter().any(|sent| sent.marker.is_urgent);
+        let is_awaited = self.markers.iter().any(|sent| sent.marker.is_urgent && !sent.is_leading);
         let timeout = || self.compute_target_latency() * (1 << self.backoff_exponent);
         if is_blocked && is_awaited && now - self.timer_started_at >= timeout() {
             self.backoff_exponent = (self.backoff_exponent + 1).min(MAX_BACKOFF_EXPONENT);
@@ -155,27 +168,48 @@ impl SendWindow {
             return None;
         }
         let is_urgent = is_blocked || 2 * self.count_unacknowledged_bytes() >= self.size_bytes;
-        let marker = Marker { offset: self.sent_offset, is_urgent };
-        if self.markers.back().is_none_or(|sent| sent.marker != marker) {
-            let (acknowledged, is_minimal) = (self.acknowledged, self.is_minimal);
-            self.markers.push_back(SentMarker { marker, sent_at: now, acknowledged, is_minimal });
-        }
         if is_urgent {
             self.timer_started_at = now;
         }
         self.marked_offset = self.sent_offset;
-        Some(marker)
+        Some(self.record_marker(now, is_urgent, false))
+    }
+
+    /// Call before queued data leaves. Returns a marker that precedes it, so that the following ones measure its duration.
+    pub fn take_leading_marker(&mut self, now: MonotonicTime) -> Marker {
+        // The offset identifies the marker.
+        self.record_data(now, 1);
+        self.record_marker(now, true, true)
+    }
+
+    fn record_marker(&mut self, now: MonotonicTime, is_urgent: bool, is_leading: bool) -> Marker {
+        let marker = Marker { offset: self.sent_offset, is_urgent };
+        if self.markers.back().is_none_or(|sent| sent.marker != marker) {
+            let (acknowledged, is_minimal) = (self.acknowledged, self.is_minimal);
+            self.markers.push_back(SentMarker { marker, sent_at: now, acknowledged, is_minimal, is_leading });
+        }
+        marker
     }
 
     pub fn handle_returned_marker(&mut self, now: MonotonicTime, marker: Marker) {
         let Some(index) = self.markers.iter().position(|sent| sent.marker == marker) else { return };
         let sent = self.markers.drain(..=index).next_back().expect("the range has the marker");
+        let sample = MarkerSample { offset: marker.offset, sent_at: sent.sent_at, returned_at: now };
+        if sent.is_leading {
+            // It acknowledges nothing, or each burst would release two smaller ones.
+            self.floor.start_burst(sample);
+            return;
+        }
         let (previous_offset, _) = std::mem::replace(&mut self.acknowledged, (marker.offset, now));
         (self.timer_started_at, self.backoff_exponent) = (now, 0);
+        // A token bucket passes a short burst at any rate, so the window at most doubles per round trip.
+        let grown_bytes = self.size_bytes + (marker.offset - previous_offset) as usize;
         let latency = now - sent.sent_at;
         let is_late = marker.is_urgent && latency > self.compute_target_latency();
         if marker.is_urgent {
-            let sample = Some(latency).filter(|_| is_late && sent.is_minimal);
+            self.floor.add_sample(sample, grown_bytes);
+            let is_unexplained = is_late && sent.is_minimal && 4 * self.queueing_delay < latency;
+            let sample = is_unexplained.then_some(latency);
             let lasting_latency = self.minimal_latencies.add_sample(sample, MINIMAL_SAMPLE_COUNT);
             self.base_latency = lasting_latency.unwrap_or(self.base_latency);
         }
@@ -188,13 +222,12 @@ impl SendWindow {
         if latency <= target {
             let limit = scale_to_target(now - sent.acknowledged.1).saturating_add(min_bytes);
             let limit = if latency <= target / 2 { limit.max(self.initial_bytes) } else { limit };
-            // A token bucket passes a short burst at any rate, so the window at most doubles per round trip.
-            let grown_bytes = self.size_bytes + (marker.offset - previous_offset) as usize;
             self.size_bytes = self.size_bytes.max(grown_bytes.min(limit).min(MAX_SEND_WINDOW_BYTES));
         } else if marker.is_urgent {
             // The peer holds any other marker until it has a frame to send.
             self.size_bytes = self.size_bytes.min(scale_to_target(latency) / 2).max(min_bytes);
         }
+        self.size_bytes = self.size_bytes.max(self.floor.get_size_bytes());
     }
 
     /// Call when the peer has stopped answering. The next data that waits then sends a marker at once.
@@ -202,13 +235,15 @@ impl SendWindow {
         (self.timer_started_at, self.backoff_exponent) = Default::default();
     }
 
-    /// `unloaded_round_trip` is that of heartbeats with queues, or `None` while any link of the worker has a backlog.
-    pub fn handle_tick(&mut self, network_round_trip: Duration, unloaded_round_trip: Option<Duration>) {
+    /// Both durations are those of heartbeats. `is_unloaded` says that no link of the worker has a backlog.
+    pub fn handle_tick(&mut self, network_round_trip: Duration, queueing_delay: Duration, is_unloaded: bool) {
+        let unloaded_round_trip = is_unloaded.then_some(network_round_trip + queueing_delay);
         let lasting_round_trip =
             self.unloaded_round_trips.add_sample(unloaded_round_trip, UNLOADED_TICK_COUNT);
         self.base_latency = self.base_latency.max(lasting_round_trip.unwrap_or_default());
-        self.network_round_trip = network_round_trip;
+        (self.network_round_trip, self.queueing_delay) = (network_round_trip, queueing_delay);
         self.size_bytes -= self.size_bytes.saturating_sub(self.initial_bytes) / SIZE_DECAY_DIVISOR;
+        self.floor.limit_size(self.size_bytes);
         self.base_latency -= self.base_latency / LATENCY_DECAY_DIVISOR;
     }
 }
@@ -226,11 +261,18 @@ mod tests {
         bytes_per_second: f64,
         /// The round trip of frames, which may exceed that of heartbeats.
         round_trip: Duration,
+        /// Returns the queue of other traffic in milliseconds, from the time in seconds.
+        compute_foreign_delay_ms: fn(f64) -> f64,
+        /// Otherwise that delay is a slow peer's, and heartbeats do not show it.
+        is_foreign_delay_shared: bool,
+        /// Added to the latency of a burst's bytes beyond the first 32 KiB.
+        tail_delay: Duration,
         /// Per sender and second.
         offered_bytes: f64,
         now: MonotonicTime,
         busy_until: MonotonicTime,
         markers: VecDeque<(MonotonicTime, usize, Marker)>,
+        blocked_senders: Vec<usize>,
     }
 
     #[derive(Debug, Default)]
@@ -247,10 +289,14 @@ mod tests {
                 windows: (0..sender_count).map(|_| SendWindow::new(64 << 10, round_trip)).collect(),
                 bytes_per_second,
                 round_trip,
+                compute_foreign_delay_ms: |_| 0.0,
+                is_foreign_delay_shared: true,
+                tail_delay: Duration::ZERO,
                 offered_bytes: f64::MAX,
                 now: MonotonicTime::default(),
                 busy_until: MonotonicTime::default(),
                 markers: VecDeque::new(),
+                blocked_senders: Vec::new(),
             }
         }
 
@@ -262,12 +308,25 @@ mod tests {
                 while let Some((_, index, marker)) = self.markers.pop_front_if(|(time, ..)| *time <= now) {
                     self.windows[index].handle_returned_marker(now, marker);
                 }
+                let foreign_delay = STEP.mul_f64((self.compute_foreign_delay_ms)(now.0 as f64 / 1e9));
+                let (round_trip, queue_delay) = (self.round_trip + foreign_delay, self.busy_until - now);
+                let offered_bytes = self.offered_bytes / 1000.0 * f64::from(step + 1);
                 for (index, window) in self.windows.iter_mut().enumerate() {
                     if step % 50 == 0 {
-                        window.handle_tick(window.network_round_trip, None);
+                        // Like the estimate of liveness, it falls with a time constant of 1 s.
+                        let queueing_delay = window
+                            .queueing_delay
+                            .mul_f64(0.95)
+                            .max(queue_delay + foreign_delay * self.is_foreign_delay_shared.into());
+                        window.handle_tick(window.network_round_trip, queueing_delay, false);
                     }
+                    if self.blocked_senders.contains(&index) && window.is_open() {
+                        let marker = window.take_leading_marker(now);
+                        self.markers.push_back((self.busy_until.max(now) + round_trip, index, marker));
+                    }
+                    let tail_offset = window.sent_offset + (32 << 10);
                     loop {
-                        let has_data = sent_bytes / f64::from(step + 1) * 1000.0 < self.offered_bytes;
+                        let has_data = sent_bytes < offered_bytes;
                         let is_sent = has_data && window.is_open();
                         if is_sent {
                             window.record_data(now, MESSAGE_BYTES);
@@ -276,14 +335,14 @@ mod tests {
                                 + Duration::from_secs_f64(MESSAGE_BYTES as f64 / self.bytes_per_second);
                         }
                         if let Some(marker) = window.take_marker(now, has_data && !is_sent) {
-                            self.markers.push_back((
-                                self.busy_until.max(now) + self.round_trip,
-                                index,
-                                marker,
-                            ));
+                            let round_trip =
+                                round_trip + self.tail_delay * (marker.offset > tail_offset).into();
+                            self.markers.push_back((self.busy_until.max(now) + round_trip, index, marker));
                             measurement.urgent_marker_count += usize::from(marker.is_urgent);
                         }
                         if !is_sent {
+                            self.blocked_senders.retain(|&sender| sender != index);
+                            self.blocked_senders.extend(has_data.then_some(index));
                             break;
                         }
                     }
@@ -351,6 +410,58 @@ mod tests {
                 measurement.bytes_per_second > min_bytes_per_second,
                 "{round_trip_ms} ms: {measurement:?}"
             );
+        }
+    }
+
+    const FOREIGN_QUEUES: [fn(f64) -> f64; 4] = [
+        |time_s| 130.0 + 110.0 * (7.0 * time_s).sin(),
+        |time_s| 200.0 + 190.0 * time_s.sin(),
+        |time_s| 80.0 + (400.0 - 1000.0 * (time_s % 1.3)).max(0.0),
+        |time_s| 300.0 + time_s.sin(),
+    ];
+
+    /// Requires `min_share` of the bottleneck in every 3 s.
+    fn check_share_of_bottleneck(min_share: f64, build_path: impl Fn(Path) -> Path) {
+        for (index, compute_foreign_delay_ms) in FOREIGN_QUEUES.into_iter().enumerate() {
+            let mut path = build_path(Path { compute_foreign_delay_ms, ..Path::new(1, 1e8, 1) });
+            path.run_for(5);
+            for _ in 0..10 {
+                let measurement = path.run_for(3);
+                assert!(measurement.bytes_per_second > min_share * 1e8, "index={index}: {measurement:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn keep_share_of_bottleneck_behind_queue_of_other_traffic() {
+        check_share_of_bottleneck(0.01, |path| path);
+    }
+
+    #[test]
+    fn keep_share_of_bottleneck_beside_slow_rounds_of_peer() {
+        check_share_of_bottleneck(0.01, |path| Path { is_foreign_delay_shared: false, ..path });
+    }
+
+    #[test]
+    fn keep_share_of_bottleneck_although_end_of_each_burst_is_delayed() {
+        check_share_of_bottleneck(0.005, |path| Path { tail_delay: Duration::from_millis(10), ..path });
+    }
+
+    #[test]
+    fn bound_shared_queue_during_and_after_other_traffic() {
+        for (sender_count, bytes_per_second) in [(8, 1e6), (8, 1e7), (32, 1e7)] {
+            for (index, compute_foreign_delay_ms) in FOREIGN_QUEUES.into_iter().enumerate() {
+                let mut path =
+                    Path { compute_foreign_delay_ms, ..Path::new(sender_count, bytes_per_second, 1) };
+                path.run_for(5);
+                let during = path.run_for(20);
+                path.compute_foreign_delay_ms = |_| 0.0;
+                let after = path.run_for(20);
+                assert!(
+                    during.max_queue_delay.max(after.max_queue_delay) < Duration::from_millis(400),
+                    "{sender_count} senders, {bytes_per_second} bytes/s, index={index}: {during:?}, {after:?}"
+                );
+            }
         }
     }
 

@@ -168,6 +168,12 @@ impl Worker {
         let now = self.context.now.monotonic;
         let may_fragment = Feature::FrameFragments.is_enabled(self.node.map.get_cluster_version());
         let mut batch = Batch::default();
+        let (worker_index, nonce) = (self.index as u16, self.protection.get_incarnation().nonce);
+        let link = self.get_link(to);
+        if link.find_next_step(may_fragment).is_some() {
+            let marker = link.window.take_leading_marker(now);
+            self.send_probe(to, Probe::from_marker(worker_index, nonce, marker));
+        }
         while let Some(step) = self.get_link(to).find_next_step(may_fragment) {
             if let SendStep::Whole = step {
                 let (payload, size_bytes) = self.pop_message(to);
@@ -267,7 +273,7 @@ impl Worker {
                 link.window.expire_timer();
             }
             let Some(peer) = peer else { return false };
-            link.window.handle_tick(get_base_round_trip(peer), is_unloaded.then_some(peer.round_trip));
+            link.window.handle_tick(get_base_round_trip(peer), peer.queueing_delay, is_unloaded);
             true
         });
         emptied_keys.into_iter().for_each(|key| self.unblock_stream(key));

@@ -40,6 +40,8 @@ struct PeerState {
     peer_id: NodeId,
     is_dialed: bool,
     used_at: MonotonicTime,
+    /// As last set on the socket.
+    user_timeout: Duration,
 }
 
 /// How frames reach one peer.
@@ -71,8 +73,8 @@ pub(crate) struct PeerConnections {
     next_token: u64,
     routes: FxHashMap<NodeId, Route>,
     unwritten_tokens: Vec<u64>,
-    /// In order of send time, because every injected delay is the same.
-    delayed_frames: VecDeque<(MonotonicTime, NodeId, Vec<u8>)>,
+    /// In order of send time, because every injected delay is the same. The flag is [`PeerFrame::is_timed_marker`].
+    delayed_frames: VecDeque<(MonotonicTime, NodeId, Vec<u8>, bool)>,
     encoded_frame: Vec<u8>,
 }
 
@@ -106,7 +108,12 @@ impl PeerConnections {
         self.next_token += 1;
         let is_joining = socket.remote_hello.cluster_id.is_none() && self.host.process.map.get().is_some();
         socket.set_max_frame_bytes(MAX_PEER_FRAME_BYTES);
-        self.sockets.add_socket(poller, token, socket, PeerState { peer_id, is_dialed, used_at: now });
+        self.sockets.add_socket(
+            poller,
+            token,
+            socket,
+            PeerState { peer_id, is_dialed, used_at: now, user_timeout: Duration::ZERO },
+        );
         self.routes.entry(peer_id).and_modify(|route| route.backoff.reset_interval());
         if is_dialed {
             self.offer_route(now, peer_id, token);
@@ -129,6 +136,16 @@ impl PeerConnections {
             let silence = peer.echoed_at - std::mem::replace(&mut route.echoed_at, peer.echoed_at);
             if previous != Some(incarnation) || silence >= SUPPORT_DURATION {
                 route.backoff.reset_interval();
+            }
+            // A growing queue would exceed the timeout before the next sweep.
+            let user_timeout = extend_timeout(USER_TIMEOUT, &view, peer.node_id);
+            let token = route.token;
+            if let Some(entry) = token.and_then(|token| self.sockets.entries.get_mut(&token))
+                && user_timeout > entry.state.user_timeout + USER_TIMEOUT / 8
+            {
+                entry.state.user_timeout = user_timeout;
+                // The next sweep closes the socket if this fails.
+                _ = entry.socket.set_user_timeout(user_timeout);
             }
         }
         self.view = view;
@@ -160,11 +177,10 @@ impl PeerConnections {
 
     pub fn sweep_sockets(&mut self, now: MonotonicTime) {
         self.sockets.sweep_sockets(now, |peer| match now - peer.state.used_at < IDLE_TIMEOUT {
-            true => Ok(peer.socket.set_user_timeout(extend_timeout(
-                USER_TIMEOUT,
-                &self.view,
-                peer.state.peer_id,
-            ))?),
+            true => {
+                peer.state.user_timeout = extend_timeout(USER_TIMEOUT, &self.view, peer.state.peer_id);
+                Ok(peer.socket.set_user_timeout(peer.state.user_timeout)?)
+            }
             false => Err(TransportError::Closed),
         });
     }
@@ -212,8 +228,8 @@ impl PeerConnections {
                 self.host.get_metrics().dropped_peer_frames.inc();
             }
             _ if frame.is_join_message() && self.queue_join_frame(to, &bytes) => {}
-            Duration::ZERO => self.queue_frames(now, to, &bytes),
-            delay => self.delayed_frames.push_back((now + delay, to, bytes.clone())),
+            Duration::ZERO => self.queue_frames(now, to, &bytes, frame.is_timed_marker()),
+            delay => self.delayed_frames.push_back((now + delay, to, bytes.clone(), frame.is_timed_marker())),
         }
         self.host.get_metrics().peer_sent_bytes.inc_by(bytes.len() as u64);
         bytes.clear();
@@ -221,8 +237,10 @@ impl PeerConnections {
     }
 
     pub fn write_frames(&mut self, now: MonotonicTime) {
-        while let Some((_, to, bytes)) = self.delayed_frames.pop_front_if(|(send_at, ..)| *send_at <= now) {
-            self.queue_frames(now, to, &bytes);
+        while let Some((_, to, bytes, ends_record)) =
+            self.delayed_frames.pop_front_if(|(send_at, ..)| *send_at <= now)
+        {
+            self.queue_frames(now, to, &bytes, ends_record);
         }
         self.unwritten_tokens.drain(..).for_each(|token| self.sockets.write_frames(token));
     }
@@ -255,7 +273,7 @@ impl PeerConnections {
         let route = self.routes.get_mut(&peer_id).expect("the route was found");
         route.token = Some(token);
         if let Some(frames) = route.pending_frames.as_mut().map(std::mem::take) {
-            self.queue_frames(now, peer_id, &frames);
+            self.queue_frames(now, peer_id, &frames, false);
         }
     }
 
@@ -272,12 +290,15 @@ impl PeerConnections {
         true
     }
 
-    fn queue_frames(&mut self, now: MonotonicTime, to: NodeId, frames: &[u8]) {
+    fn queue_frames(&mut self, now: MonotonicTime, to: NodeId, frames: &[u8], ends_record: bool) {
         let token = self.routes.get(&to).and_then(|route| route.token);
         let is_queued = match token.and_then(|token| self.sockets.entries.get_mut(&token)) {
             Some(peer) if peer.socket.count_queued_bytes() < SEND_QUEUE_BYTES => {
                 self.unwritten_tokens.extend(token.filter(|_| peer.socket.count_queued_bytes() == 0));
                 peer.socket.queue_messages::<PeerFrame>(frames, |_| true);
+                if ends_record {
+                    peer.socket.end_record();
+                }
                 peer.state.used_at = now;
                 true
             }

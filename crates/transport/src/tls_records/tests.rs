@@ -298,3 +298,27 @@ async fn bound_the_buffer_of_a_handshake_message_in_tiny_records() {
     let (_, result) = tokio::join!(dialed.write_all(&records), accept_tls(accepted, server.into()));
     assert_eq!(result.err().unwrap().to_string(), "a TLS handshake message exceeds 65536 bytes");
 }
+
+#[tokio::test]
+async fn decrypt_frames_before_a_record_end_without_the_later_bytes() {
+    let ([sender, mut receiver], (dialed, mut accepted)) =
+        (create_layer_pair().await, connect_sockets().await);
+    let hello = zonemeta_protocol::Hello::new(None, None);
+    let mut socket = crate::FrameSocket::new(
+        dialed.into_std().unwrap(),
+        Some(sender),
+        crate::frame_buffer::FrameBuffer::new(0),
+        hello,
+        crate::Role::Node,
+    );
+    let plaintext = generate_bytes(5000);
+    socket.queue_frames(&plaintext[..30]);
+    socket.end_record();
+    socket.queue_frames(&plaintext[30..]);
+    socket.write_frames(&mut Default::default()).unwrap();
+    drop(socket);
+    let mut records = Vec::new();
+    accepted.read_to_end(&mut records).await.unwrap();
+    assert_eq!(decrypt_records(&mut receiver, &records[..100]).unwrap(), plaintext[..30]);
+    assert_eq!(decrypt_records(&mut receiver, &records[100..]).unwrap(), plaintext[30..]);
+}
