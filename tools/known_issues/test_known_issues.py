@@ -18,8 +18,6 @@ SCRIPT_NAMES = [
     "faults/restart_with_zone_loss",
     "faults/rate_limit_near_load",
     "storage/deletes_free_no_space",
-    "storage/queued_scans_exceed_memory",
-    "storage/long_keys_exceed_memory",
 ]
 TIMEOUT_S = 300
 

@@ -76,6 +76,8 @@ pub(crate) enum ReadResult {
     Sweep(SweepStep),
     Lifecycle(LifecycleRead),
     Garbage(GarbageScan),
+    /// The count may read its next page.
+    CountPermit,
     CountPage(Option<StripeSums>),
 }
 
@@ -503,6 +505,7 @@ impl StateMachine for ObjectMachine {
             ReadResult::ArchivedRows(rows) => self.handle_archived_rows(context, *rows),
             ReadResult::Sweep(step) => self.handle_sweep_step(context, step),
             ReadResult::Garbage(scan) => self.handle_garbage_scan(context, scan),
+            ReadResult::CountPermit => self.start_count_page(context),
             ReadResult::CountPage(sums) => self.handle_count_page(context, sums),
         }
         Ok(())

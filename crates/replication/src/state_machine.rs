@@ -66,8 +66,11 @@ pub struct MachineEffects {
     pub reads: Vec<ReadJob>,
     /// Like `reads`, except for those that are passed to [`StateMachine::handle_failed_read`].
     pub request_reads: Vec<RequestRead>,
-    /// Like `reads`, at the low priority of bulk jobs. Each should read a few megabytes.
+    /// Like `reads`, at the low priority of bulk jobs. Each should read a few megabytes. It can wait for seconds, so
+    /// it holds no snapshot, unless it follows a permit.
     pub bulk_reads: Vec<ReadJob>,
+    /// Each is passed to [`StateMachine::handle_read_output`] once a bulk read that this call adds starts at once.
+    pub bulk_permit_requests: Vec<ReadOutput>,
     /// Operations for the node's own client. Their results are discarded.
     pub operations: Vec<Operation>,
 }

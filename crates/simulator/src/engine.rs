@@ -86,6 +86,16 @@ impl<R: ?Sized> FaultyReader<R> {
     fn draw_bool(&self, probability: f64) -> bool {
         lock_mutex(&self.random).draw_bool(probability)
     }
+
+    fn wrap_snapshot(&self, reader: Arc<dyn RowReader>) -> Arc<dyn RowReader> {
+        let random = Mutex::new(Random::new(lock_mutex(&self.random).draw_seed()));
+        Arc::new(FaultyReader {
+            reader,
+            condition: self.condition.clone(),
+            random,
+            merge_wait: Mutex::default(),
+        })
+    }
 }
 
 impl<R: RowReader + ?Sized> RowReader for FaultyReader<R> {
@@ -105,6 +115,14 @@ impl<R: RowReader + ?Sized> RowReader for FaultyReader<R> {
             visitor(key, value)
         })?;
         Ok(resume_key.map_or(scan_end, ScanEnd::Incomplete))
+    }
+
+    fn is_stale(&self) -> bool {
+        self.reader.is_stale()
+    }
+
+    fn detach_spans(&self, spans: &[KeySpan]) -> StorageResult<Option<Arc<dyn RowReader>>> {
+        Ok(self.reader.detach_spans(spans)?.map(|reader| self.wrap_snapshot(reader)))
     }
 }
 
@@ -216,13 +234,7 @@ impl Engine for FaultyReader<TieredEngine> {
     }
 
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader> {
-        let random = Mutex::new(Random::new(lock_mutex(&self.random).draw_seed()));
-        Arc::new(FaultyReader {
-            reader: self.reader.clone().create_snapshot(),
-            condition: self.condition.clone(),
-            random,
-            merge_wait: Mutex::default(),
-        })
+        self.wrap_snapshot(self.reader.clone().create_snapshot())
     }
 
     fn estimate_size_bytes(&self, start: &[u8], end: &[u8]) -> u64 {

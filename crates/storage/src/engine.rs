@@ -36,6 +36,15 @@ pub trait RowReader: Send + Sync {
     fn get(&self, key: &[u8]) -> StorageResult<Option<Bytes>>;
     /// Visits the rows in `start..end` in key order, as of one instant.
     fn scan(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd>;
+    /// Returns whether this is a snapshot that keeps write buffers in memory long after their flush. Never waits for the disk.
+    fn is_stale(&self) -> bool {
+        false
+    }
+    /// Returns a snapshot with the same rows in `spans`, which keeps none of the engine's write buffers in memory, or `None`
+    /// if this reader keeps none. It copies the buffered rows of `spans`, and is valid only there.
+    fn detach_spans(&self, _spans: &[KeySpan]) -> StorageResult<Option<Arc<dyn RowReader>>> {
+        Ok(None)
+    }
 
     /// Like [`RowReader::scan`], but continues past the work limit. Returns whether `end` was reached.
     fn scan_fully(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<bool> {

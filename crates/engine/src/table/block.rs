@@ -14,6 +14,7 @@ use bytes::Bytes;
 
 use super::MAX_RETAINED_BUFFER_BYTES;
 use super::entries::{Entry, MalformedError, encode_entry, search_entries};
+use super::fence_budget::FenceBudget;
 use super::packing::{BlockPacker, search_packed_block, unpack_block};
 use super::sequences::{SEQUENCES_FLAG, append_trailer, split_trailer};
 use crate::keys::count_common_bytes;
@@ -134,6 +135,7 @@ pub struct BlockBuilder {
     /// The plain sizes whose stored form is predicted to end just before a page boundary. They follow from the previous
     /// block, and are `None` if that was compressed.
     aligned_sizes: Option<Range<usize>>,
+    fence_budget: FenceBudget,
     keys: Vec<u8>,
     values: Vec<u8>,
     sequences: Vec<Option<u64>>,
@@ -161,19 +163,25 @@ impl BlockBuilder {
         min_bytes..max_bytes
     }
 
-    /// Whether the block should end before this row.
+    /// Whether the block must end before this row. Call once for each row.
     #[inline]
-    pub fn is_full(&self, previous_key: &[u8], key: &[u8], value: Option<&[u8]>) -> bool {
+    pub fn is_full(&mut self, previous_key: &[u8], key: &[u8], value: Option<&[u8]>) -> bool {
         let size_bytes = self.get_size_bytes();
         let compute_row_bytes = || {
             ENTRY_HEADER_BYTES + key.len() - count_common_bytes(previous_key, key)
                 + value.map_or(0, <[u8]>::len)
         };
-        match &self.aligned_sizes {
+        let has_target_size = match &self.aligned_sizes {
             Some(sizes) if size_bytes < sizes.start.max(1) => size_bytes >= 2 * self.block_bytes,
             Some(sizes) if size_bytes <= sizes.end => size_bytes + compute_row_bytes() > sizes.end,
             _ => size_bytes >= self.block_bytes,
-        }
+        };
+        has_target_size
+            && self.fence_budget.try_end_block(
+                [previous_key, key],
+                [size_bytes, compute_row_bytes()],
+                self.block_bytes,
+            )
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -183,6 +191,9 @@ impl BlockBuilder {
     #[inline]
     pub fn add_row(&mut self, previous_key: &[u8], key: &[u8], value: Option<&[u8]>, sequence: Option<u64>) {
         self.sequences.push(sequence);
+        if self.keys.is_empty() {
+            self.fence_budget.start_block(previous_key, key);
+        }
         let previous_key = if self.keys.is_empty() { &[] } else { previous_key };
         encode_entry(&mut self.keys, previous_key, key, value.map(<[u8]>::len));
         self.values.extend_from_slice(value.unwrap_or_default());

@@ -28,7 +28,7 @@ const MAX_SEEK_STEP_COUNT: usize = 6;
 const MAX_RETAINED_BLOCK_BYTES: usize = 64 << 10;
 /// A larger packed block is unpacked, so that it can be truncated and its large value is not copied again.
 const MAX_PACKED_BLOCK_BYTES: usize = 16 << 10;
-/// Covers the values of all rows but the last, because a block ends with the row that takes it past its target size.
+/// Covers the values of all rows but the last, because such a block ends with the row that takes it past its target size.
 const TRUNCATED_VALUE_BYTES: usize = 8 << 10;
 
 /// The buffers of a merge's inputs then fit its thread's cache of the allocator, with their headers and alignment.

@@ -7,6 +7,7 @@ mod chunk;
 mod cursor;
 mod damage;
 mod entries;
+mod fence_budget;
 #[cfg(test)]
 mod fuzz_tests;
 mod index;

@@ -4,14 +4,15 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use zonemeta_storage::{ExportSpan, RowExport, StorageResult, TableChunk, WorkClass, WriteBatchBuilder};
+use zonemeta_storage::{ExportSpan, RowExport, StorageResult, TableChunk, WorkClass};
 
 use super::ChangeHistory;
-use crate::buffer::{BufferCursor, WriteBuffer};
-use crate::cursor::{Cursor, MergeCursor};
+use crate::buffer::BufferCursor;
+use crate::cursor::MergeCursor;
 use crate::keys::Bounds;
 use crate::layout::{Layout, Run};
 use crate::pacing::finish_slice;
+use crate::snapshot::copy_version;
 use crate::store::{Store, Version};
 use crate::table::{Access, ChunkBuilder, TableCursor};
 
@@ -66,32 +67,6 @@ impl Export {
     pub fn new(store: Arc<Store>) -> Export {
         let version = store.version.load_full();
         Export { limit: version.buffers[0].get_limit(), store, version, spans: VecDeque::new() }
-    }
-
-    /// Iterates over the buffers with their limits, oldest first.
-    fn iter_buffers(&self) -> impl Iterator<Item = (&WriteBuffer, u32)> {
-        let buffers = self.version.buffers.iter().enumerate().rev();
-        buffers.map(|(index, buffer)| (&**buffer, if index == 0 { self.limit } else { u32::MAX }))
-    }
-
-    fn copy_buffered_changes(&self, span: &ExportSpan, builder: &mut WriteBatchBuilder) -> StorageResult<()> {
-        for (buffer, limit) in self.iter_buffers() {
-            let mut cursor = BufferCursor::new(buffer, limit, get_bounds(span));
-            for range in cursor.list_deleted_ranges() {
-                let overlap = range.get_bounds().intersect(get_bounds(span));
-                builder.delete_range(overlap.start, overlap.end.unwrap_or(&span.end));
-            }
-            let mut is_on_row = cursor.seek(&span.start)?;
-            while is_on_row {
-                match cursor.get_value() {
-                    _ if cursor.get_sequence() < span.first_sequence => {}
-                    Some(value) => builder.put_row(cursor.get_key(), value),
-                    None => builder.delete_row(cursor.get_key()),
-                }
-                is_on_row = cursor.advance()?;
-            }
-        }
-        Ok(())
     }
 
     /// Reads from the first partition of `span` until `chunks` has `max_count`. Returns the key to continue at.
@@ -165,17 +140,14 @@ impl RowExport for Export {
     /// A transfer outlasts several flushes, so it copies its buffered rows instead of keeping whole buffers.
     fn select_spans(&mut self, spans: Vec<ExportSpan>) -> StorageResult<()> {
         let mut history = self.version.layout.history.clone();
-        for (range, sequence) in self.iter_buffers().flat_map(|(buffer, _)| buffer.list_deleted_ranges()) {
+        for (range, sequence) in
+            self.version.buffers.iter().rev().flat_map(|buffer| buffer.list_deleted_ranges())
+        {
             history.add_replaced_range(range, sequence);
         }
         self.spans = spans.iter().flat_map(|span| divide_span(&history, span)).collect();
-        let mut builder = WriteBatchBuilder::default();
-        self.spans.iter().try_for_each(|span| self.copy_buffered_changes(span, &mut builder))?;
-        let mut buffer = self.store.build_buffer(builder.take_batch())?;
-        buffer.first_sequence = self.version.buffers[0].get_end_sequence();
-        let is_needed = |bounds: Bounds<'_>| spans.iter().any(|span| bounds.overlaps(get_bounds(span)));
-        let layout = Arc::new(self.version.layout.select_partitions(is_needed));
-        self.version = Arc::new(Version { buffers: [Arc::new(buffer)].into_iter().collect(), layout });
+        self.version =
+            Arc::new(copy_version(&self.store, &self.version, self.limit, self.spans.make_contiguous())?);
         Ok(())
     }
 

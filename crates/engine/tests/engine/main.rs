@@ -5,6 +5,7 @@ mod corruption;
 mod crashes;
 mod differential;
 mod maintenance;
+mod memory;
 mod space;
 mod support;
 mod transfer;

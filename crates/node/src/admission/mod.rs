@@ -345,7 +345,6 @@ impl EffectBuffer {
             true => std::mem::swap(effects, &mut self.effects),
             false => effects.append(&mut self.effects),
         }
-        effects.extend(std::iter::from_fn(|| self.bulk_reads.take_next_job(self.now)).map(Effect::Run));
         self.read_batch.take_due_jobs(self.now, self.request_interval_ms, effects);
         self.response_bytes = 0;
         self.response_charges.drain(..).for_each(|charge| self.read_bytes.release_charge(charge));

@@ -12,8 +12,8 @@ use std::time::Duration;
 use zonemeta_controller::ControlMachine;
 use zonemeta_objects::{ObjectMachine, ObjectSettings};
 use zonemeta_protocol::{
-    DiskFullness, Feature, Flow, HoldCounts, MonotonicTime, Now, Reconfiguration, Rejection, Reply,
-    RetentionPeriods, ShardChange, ShardId, ShardRequest, codec,
+    BulkScanKind, DiskFullness, Feature, Flow, HoldCounts, MonotonicTime, Now, Reconfiguration, Rejection,
+    Reply, RetentionPeriods, ShardChange, ShardId, ShardRequest, codec,
 };
 use zonemeta_replication::{
     LifecycleLag, MachineContext, MachineEffects, MedianClock, ReadOutput, Replica, ReplicaContext, ReplyId,
@@ -27,6 +27,7 @@ pub(crate) use self::unconfirmed::Confirmation;
 use self::unconfirmed::{UnconfirmedAnswer, build_unconfirmed_rejection};
 use crate::Effect;
 use crate::admission::{EffectBuffer, Sample};
+use crate::bulk_reads::{DequeuedScan, QueuedScan};
 use crate::load::LoadMeter;
 use crate::read_job::FailedRead;
 use crate::shard::AdmittedRequest;
@@ -196,6 +197,15 @@ impl Service {
             request => {
                 self.load.record_request(context.now.monotonic, &request, is_mutation);
                 effect_buffer.sampler.record_request(context.now.monotonic, flow, &request);
+                let request = match request {
+                    ShardRequest::BulkScan(scan) if scan.kind != BulkScanKind::Watermark => {
+                        let (shard_id, service_id) = (replica.get_descriptor().id, self.id);
+                        let scan = QueuedScan { shard_id, service_id, reply_id, queue_deadline, scan };
+                        effect_buffer.bulk_reads.queue_scan(scan);
+                        return Ok(());
+                    }
+                    request => request,
+                };
                 (self.current_flow, self.is_serving_get) = (Some(flow), is_get);
                 return self.try_call_machine(context, replica, effect_buffer, |machine, machine_context| {
                     machine.handle_request(machine_context, reply_id, request)?;
@@ -230,6 +240,10 @@ impl Service {
         }
         match output.downcast() {
             Ok(request) => self.split_requests.push_back(*request),
+            Err(output) if output.is::<DequeuedScan>() => {
+                let scan = *output.downcast().expect("the type was just checked");
+                self.start_scan(context, replica, effect_buffer, scan)?
+            }
             Err(output) => self.try_call_machine(
                 context,
                 replica,
@@ -239,6 +253,27 @@ impl Service {
                     Err(output) => machine.handle_read_output(machine_context, output),
                 },
             )?,
+        }
+        Ok(())
+    }
+
+    fn start_scan(
+        &mut self,
+        context: &ReplicaContext,
+        replica: &Replica,
+        effect_buffer: &mut EffectBuffer,
+        DequeuedScan(reply_id, scan): DequeuedScan,
+    ) -> StorageResult<()> {
+        // The caller is gone if it was rejected while no quorum answered.
+        let Some(pending) = self.callers.find_request(reply_id) else { return Ok(()) };
+        match scan {
+            Ok(scan) => {
+                self.current_flow = Some(pending.caller.charge.flow);
+                self.try_call_machine(context, replica, effect_buffer, |machine, machine_context| {
+                    machine.handle_request(machine_context, reply_id, ShardRequest::BulkScan(scan))
+                })?
+            }
+            Err(rejection) => self.answer_request(replica, effect_buffer, reply_id, Err(rejection)),
         }
         Ok(())
     }
@@ -392,9 +427,13 @@ impl Service {
             self.answer_request(replica, effect_buffer, reply_id, response);
         }
         self.machine_effects.responses = responses;
-        let (MachineEffects { reads, request_reads, bulk_reads, .. }, flow) =
+        let (MachineEffects { reads, request_reads, bulk_reads, bulk_permit_requests, .. }, flow) =
             (&self.machine_effects, self.current_flow.take());
-        if !(reads.is_empty() && request_reads.is_empty() && bulk_reads.is_empty()) {
+        if !(reads.is_empty()
+            && request_reads.is_empty()
+            && bulk_reads.is_empty()
+            && bulk_permit_requests.is_empty())
+        {
             self.start_reads(now, replica.get_descriptor().id, flow, effect_buffer);
         }
         if !self.machine_effects.operations.is_empty() {

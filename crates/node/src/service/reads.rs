@@ -32,6 +32,10 @@ impl Service {
                 })
             }));
         }
+        for output in self.machine_effects.bulk_permit_requests.drain(..).map(Some) {
+            let result = JobResult::Read { shard_id, service_id, reply_id: None, output, permit: None };
+            effect_buffer.bulk_reads.queue_permit_request(result);
+        }
         for read in self.machine_effects.bulk_reads.drain(..) {
             effect_buffer.bulk_reads.queue_background_job(Box::new(move |engine| {
                 Ok(JobResult::Read {

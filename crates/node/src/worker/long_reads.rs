@@ -1,12 +1,14 @@
-//! Schedules the reads that have exceeded the work limit of [`crate::read_job`], on part of the read pool.
+//! Schedules the reads that have exceeded the work limit of [`crate::read_job`], on part of the read pool, and starts
+//! those of [`crate::bulk_reads`].
 
 use std::collections::VecDeque;
 
 use zonemeta_protocol::{Flow, Rejection};
-use zonemeta_storage::StorageResult;
+use zonemeta_storage::{RowReader, StorageResult};
 
 use super::Worker;
 use crate::admission::AdmissionLimit;
+use crate::bulk_reads::BulkTask;
 use crate::effect::JobResult;
 use crate::read_job::RequestJob;
 use crate::{Effect, Job};
@@ -17,6 +19,7 @@ const MAX_RUNNING_COUNT_PER_BUCKET: usize = MAX_RUNNING_COUNT - 1;
 const MAX_RUNNING_COUNT_PER_FLOW: usize = MAX_RUNNING_COUNT_PER_BUCKET - 1;
 /// The budgets of admission bound the total, and these reads must not exhaust them for their flow.
 const MAX_QUEUED_COUNT_PER_FLOW: usize = 32;
+const QUEUE_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 100 };
 
 #[derive(Default)]
 pub(super) struct LongReads {
@@ -58,20 +61,33 @@ impl Worker {
         self.start_long_reads();
     }
 
-    /// Call at each tick.
+    pub(super) fn start_bulk_reads(&mut self) -> StorageResult<()> {
+        while let Some(task) = self.effect_buffer.bulk_reads.take_next_task(self.context.now.monotonic) {
+            match task {
+                BulkTask::Run(job) => self.effect_buffer.effects.push(Effect::Run(job)),
+                BulkTask::GrantPermit(result) => self.handle_job_result(result)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Call at each tick. It also rejects the reads whose wait keeps flushed write buffers in memory.
     pub(super) fn reject_expired_long_reads(&mut self) -> StorageResult<()> {
-        while let Some(job) = self.effect_buffer.bulk_reads.take_expired_job(self.context.now.monotonic) {
-            self.reject_long_read(job)?;
+        while let Some(scan) = self.effect_buffer.bulk_reads.take_expired_scan(self.context.now.monotonic) {
+            self.effect_buffer.rejection_counts[AdmissionLimit::ReadJobs as usize] += 1;
+            self.handle_job_result(scan.build_result(Some(QUEUE_REJECTION)))?;
         }
         let (now, jobs) = (self.context.now.monotonic, std::mem::take(&mut self.long_reads.queue));
-        let (queue, expired_jobs) = jobs.into_iter().partition(|job| now < job.queue_deadline);
+        let (queue, expired_jobs) = jobs.into_iter().partition(|job| {
+            now < job.queue_deadline && !job.read.snapshot.as_deref().is_some_and(RowReader::is_stale)
+        });
         self.long_reads.queue = queue;
         expired_jobs.into_iter().try_for_each(|job| self.reject_long_read(job))
     }
 
     fn reject_long_read(&mut self, job: RequestJob) -> StorageResult<()> {
         self.effect_buffer.rejection_counts[AdmissionLimit::ReadJobs as usize] += 1;
-        self.handle_job_result(job.reject_read(Rejection::Overloaded { retry_after_ms: 100 }))
+        self.handle_job_result(job.reject_read(QUEUE_REJECTION))
     }
 
     fn start_long_reads(&mut self) {

@@ -240,6 +240,7 @@ impl Worker {
         if !self.context.log_buffer.is_empty() && self.batching.take_log_slot(now.monotonic) {
             self.submit_log_write();
         }
+        self.start_bulk_reads()?;
         self.run_duty(|duties, worker| duties.catalog.advance_queries(worker));
         self.send_relay_frames();
         self.send_backlogs();

@@ -83,8 +83,7 @@ impl ObjectMachine {
         }
     }
 
-    /// Starts a count that is due, and its next page. Requires the bucket table, and that the engine holds exactly the
-    /// applied proposals.
+    /// Starts a count that is due, and its next page. Requires the bucket table.
     pub(crate) fn advance_count(&mut self, context: &mut MachineContext<'_>) {
         let (shard_era, applied) = (self.descriptor.get_era(), self.pipeline.get_applied_sequence());
         let count = self.buckets.usage.count.as_ref();
@@ -101,11 +100,18 @@ impl ObjectMachine {
             self.write_count_progress(&self.range.start.clone());
         }
         let Some(count) = self.buckets.usage.count.as_mut() else { return };
-        let Some(start) = count.progress.cursor.clone().filter(|_| count.start_sequence <= applied) else {
-            return;
-        };
+        if count.progress.cursor.is_some() && count.start_sequence <= applied {
+            count.is_reading = true;
+            context.effects.bulk_permit_requests.push(Box::new(ReadResult::CountPermit));
+        }
+    }
+
+    /// Requires that the engine holds exactly the applied proposals.
+    pub(crate) fn start_count_page(&mut self, context: &mut MachineContext<'_>) {
+        let count = self.buckets.usage.count.as_mut().expect("a permit belongs to a count");
+        let start = count.progress.cursor.clone().expect("a page starts at the cursor");
+        let applied = self.pipeline.get_applied_sequence();
         count.deferred_changes.retain(|(_, change)| change.sequence > applied);
-        count.is_reading = true;
         let (range, snapshot) =
             (PositionRange { start, end: self.range.end.clone() }, context.engine.clone().create_snapshot());
         context.effects.bulk_reads.push(Box::new(move |_| {

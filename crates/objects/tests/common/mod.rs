@@ -104,6 +104,9 @@ impl Shard {
         let result = call(&mut self.machine, &mut context);
         self.read_jobs.extend(effects.reads);
         self.read_jobs.extend(effects.bulk_reads);
+        for output in effects.bulk_permit_requests {
+            self.read_jobs.push(Box::new(|_| Ok(output)));
+        }
         for RequestRead { snapshot, mut function, .. } in effects.request_reads {
             self.read_jobs.push(Box::new(move |reader| function(snapshot.as_deref().unwrap_or(reader))));
         }

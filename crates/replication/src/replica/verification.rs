@@ -54,6 +54,10 @@ impl DigestScan {
             result?;
             if let Some(key) = next_key {
                 self.unread_spans[0].0 = key;
+                // The remaining jobs can outlast many flushes.
+                if let Some(reader) = self.reader.detach_spans(&self.unread_spans)? {
+                    self.reader = reader;
+                }
                 break;
             }
             self.unread_spans.remove(0);

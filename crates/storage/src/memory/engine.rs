@@ -37,6 +37,8 @@ pub struct EngineFaults {
     /// Makes `flush` fail with [`io::ErrorKind::StorageFull`], where an engine with threads waits for space.
     pub is_disk_full: bool,
     pub is_warming_cache: bool,
+    /// Applies to the snapshots that are created meanwhile.
+    pub are_snapshots_stale: bool,
 }
 
 /// The sizes of one staging at which the disk is close to refusing puts, and at which it rejects a chunk.
@@ -190,6 +192,10 @@ pub(super) fn iter_range<'a, T>(
 }
 
 impl RowReader for MemoryEngine {
+    fn is_stale(&self) -> bool {
+        self.lock_state().faults.are_snapshots_stale
+    }
+
     fn get(&self, key: &[u8]) -> StorageResult<Option<Bytes>> {
         let state = self.lock_state();
         state.faults.check_failure()?;

@@ -47,25 +47,32 @@ fn reject_the_excess_of_a_hot_key_before_its_timeout_and_never_execute_it() {
     }
 }
 
-#[test]
-fn run_few_long_reads_at_once_and_reject_the_rest_before_their_timeout() {
-    let (mut cluster, [leader, ..]) = Cluster::start();
-    let build_location =
-        |volume_id| Location { volume_id, blob_id: [7; 64][..].into(), offset: None, length: None };
+fn build_location(volume_id: u64) -> Location {
+    Location { volume_id, blob_id: [7; 64][..].into(), offset: None, length: None }
+}
+
+/// Returns a request that reads 3 MB of rows.
+fn prepare_long_read(cluster: &mut Cluster, leader: NodeId) -> ShardRequest {
     for _ in 0..40 {
         let content =
             ObjectContent { locations: (0..1000).map(build_location).collect(), ..Default::default() };
-        let id = submit_versioned_write(&mut cluster, leader, Mutation::Put(content));
+        let id = submit_versioned_write(cluster, leader, Mutation::Put(content));
         cluster.wait_for_commit(id);
     }
+    let query = KeyQuery::FilterGarbage { locations: [5, 5000].map(build_location).into(), min_age_ms: None };
+    ShardRequest::Query { position: cluster.locate_key(SHARD, "hot"), query }
+}
+
+#[test]
+fn run_few_long_reads_at_once_and_reject_the_rest_before_their_timeout() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    let request = prepare_long_read(&mut cluster, leader);
     cluster.put_value(SHARD, "other", 1);
     cluster[leader]
         .disk
         .set_engine_faults(EngineFaults { would_block_probability: 1.0, ..Default::default() });
     let read_latency = 500 * MILLISECOND;
     cluster[leader].conditions.read_latency = read_latency;
-    let query = KeyQuery::FilterGarbage { locations: [5, 5000].map(build_location).into(), min_age_ms: None };
-    let request = ShardRequest::Query { position: cluster.locate_key(SHARD, "hot"), query };
     let ids: Vec<_> = (0..40).map(|_| cluster.submit_request(leader, SHARD, request.clone())).collect();
     let deadline = cluster.time + TIMEOUT_S * SECOND;
     let count_successes = |cluster: &mut Cluster| {
@@ -82,6 +89,46 @@ fn run_few_long_reads_at_once_and_reject_the_rest_before_their_timeout() {
     assert!(ids.iter().all(|&id| cluster.has_response(id)));
     let rejected_count = ids.iter().filter(|&&id| is_overloaded(&cluster.wait_for_response(id))).count();
     assert_eq!(count_successes(&mut cluster) + rejected_count, ids.len());
+}
+
+#[test]
+fn reject_queued_long_reads_whose_snapshots_keep_flushed_buffers() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    let request = prepare_long_read(&mut cluster, leader);
+    cluster[leader].disk.set_engine_faults(EngineFaults { are_snapshots_stale: true, ..Default::default() });
+    cluster[leader].conditions.read_latency = 200 * MILLISECOND;
+    let ids = Vec::from_iter((0..20).map(|_| cluster.submit_request(leader, SHARD, request.clone())));
+    cluster.run_for(500 * MILLISECOND);
+    assert!(ids.iter().all(|&id| cluster.has_response(id)), "a stale snapshot has stayed in the queue");
+    assert_eq!(ids.iter().filter(|&&id| !is_overloaded(&cluster.wait_for_response(id))).count(), 2);
+}
+
+#[test]
+fn create_the_snapshot_of_a_queued_bulk_scan_when_its_page_starts() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    let feed = Some(FeedSettings { bucket: "photos".into(), retention_s: 3600 });
+    let position = cluster.set_bucket_settings(BucketSettings { feed, ..Default::default() });
+    let (slot, bucket_id, _) = position.split().unwrap();
+    let [start, end] = [0, 1].map(|offset| Position::new(slot, BucketId(bucket_id.0 + offset), &[]));
+    cluster[leader].conditions.read_latency = 200 * MILLISECOND;
+    let range = PositionRange { start, end };
+    let kind = BulkScanKind::Objects(ObjectFilter::default());
+    let request =
+        ShardRequest::BulkScan(Box::new(BulkScan { range, is_single_bucket: true, max_rows: 10, kind }));
+    let ids = Vec::from_iter((0..60).map(|_| cluster.submit_request(leader, SHARD, request.clone())));
+    let deadline = cluster.time + TIMEOUT_S * SECOND;
+    cluster.run_for(100 * MILLISECOND);
+    let write = cluster.build_put_at(&position);
+    cluster.call_leader(SHARD, ShardRequest::Write(write)).unwrap();
+    let [first, queued] = [ids[0], ids[10]].map(|id| match cluster.wait_for_response(id) {
+        Ok(Reply::BulkPage(page)) => page,
+        response => panic!("response is {response:?}; expected a page"),
+    });
+    assert_eq!([first.rows.len(), queued.rows.len()], [0, 1]);
+    assert!(first.stamp < queued.stamp, "the page's stamp does not cover the put");
+    cluster.run_for(deadline - cluster.time);
+    assert!(ids.iter().all(|&id| cluster.has_response(id)), "the queue has no deadline");
+    assert!(is_overloaded(&cluster.wait_for_response(ids[59])));
 }
 
 #[test]
