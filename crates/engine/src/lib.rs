@@ -38,7 +38,7 @@ use zonemeta_storage::{
 use crate::keys::Bounds;
 pub use crate::manifest::count_unlisted_tables;
 pub use crate::options::EngineOptions;
-pub use crate::pacing::{SharedScheduler, lower_thread_priority, start_slice};
+pub use crate::pacing::{SharedScheduler, lower_thread_priority, pace_read, start_slice};
 use crate::reader::Reader;
 use crate::snapshot::Snapshot;
 use crate::store::Store;

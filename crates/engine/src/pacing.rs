@@ -1,7 +1,7 @@
 //! Runs the schedulers of the disk and the processor on real time.
 
 use std::cell::RefCell;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
@@ -58,6 +58,22 @@ pub(crate) fn finish_slice(class: WorkClass, backlog: f64) {
             }),
         );
     });
+}
+
+/// Runs `read` on a thread of the read pool, and then sleeps for its pause, so that flushes and merges can catch up.
+pub fn pace_read<T>(scheduler: &SharedScheduler, write_pressure: f64, read: impl FnOnce() -> T) -> T {
+    static CORE_COUNT: LazyLock<usize> =
+        LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    if write_pressure <= 0.0 {
+        return read();
+    }
+    let started_at = read_thread_cpu_time();
+    let output = read();
+    let (cpu_time, core_count) = (read_thread_cpu_time() - started_at, *CORE_COUNT);
+    std::thread::sleep(scheduler.update_scheduler(|scheduler, now| {
+        scheduler.read_pool.charge_read(now, cpu_time, write_pressure, core_count)
+    }));
+    output
 }
 
 /// Gives the calling thread the CPU priority of background work.

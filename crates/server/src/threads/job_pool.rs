@@ -43,8 +43,13 @@ impl JobPool {
                     } else {
                         zonemeta_engine::start_slice(&host.process.scheduler);
                     }
+                    // The workers handle a failure of the engine.
+                    let (scheduler, write_pressure) =
+                        (&host.process.scheduler, engine.get_write_pressure().unwrap_or(0.0));
                     let run_job = |job: Job| match is_foreground {
-                        true => monitor.time_read(&host.process.scheduler, || job.run(&*engine)),
+                        true => zonemeta_engine::pace_read(scheduler, write_pressure, || {
+                            monitor.time_read(scheduler, || job.run(&*engine))
+                        }),
                         false => job.run(&*engine),
                     };
                     let completions: Vec<_> = jobs.into_iter().map(run_job).map(Input::Completion).collect();

@@ -9,6 +9,7 @@ mod estimator;
 mod flush_backlog;
 mod flush_ramp;
 mod processor;
+mod read_pool;
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ pub use self::estimator::DiskEstimator;
 use self::flush_backlog::FlushBacklog;
 use self::flush_ramp::FlushRamp;
 pub use self::processor::{ProcessorScheduler, SnapshotPriority, WorkClass};
+pub use self::read_pool::ReadPoolPacer;
 
 /// Admission control paces mutations beyond this write pressure. Repair has slowed to its minimum below it.
 pub const PACING_PRESSURE: f64 = 0.5;
@@ -95,6 +97,7 @@ impl RateLimiter {
 #[derive(Default)]
 pub struct IoScheduler {
     pub processor: ProcessorScheduler,
+    pub read_pool: ReadPoolPacer,
     estimator: DiskEstimator,
     budget: Budget,
     demand: Demand,
