@@ -46,8 +46,8 @@ use crate::session::{ClientArguments, Session};
 
 #[global_allocator]
 // SAFETY: This is the global allocator.
-static ALLOCATOR: zonemeta_memory::CachingAllocator<mimalloc::MiMalloc> =
-    unsafe { zonemeta_memory::CachingAllocator::new(mimalloc::MiMalloc) };
+static ALLOCATOR: zonemeta_memory::CachingAllocator<zonemeta_server::PurgingAllocator> =
+    unsafe { zonemeta_memory::CachingAllocator::new(zonemeta_server::PurgingAllocator) };
 
 /// An object metadata store that survives the loss of a zone.
 #[derive(Parser)]

@@ -19,8 +19,8 @@ use crate::prefetch_range;
 const STEP_BYTES: usize = 16;
 const MAX_BLOCK_BYTES: usize = 1024;
 const SIZE_COUNT: usize = MAX_BLOCK_BYTES / STEP_BYTES;
-/// A thread caches at most 16 MiB.
-const MAX_LIST_BYTES: usize = 256 << 10;
+/// For all small sizes of a thread together, each of which has an equal share.
+static MAX_SMALL_LIST_BYTES: AtomicUsize = AtomicUsize::new(16 << 20);
 const MAX_PREFETCHED_BYTES: usize = 512;
 const MAX_LARGE_BLOCK_BYTES: usize = 512 << 10;
 /// Each doubling has four sizes, which are those that mimalloc rounds to.
@@ -251,9 +251,15 @@ impl ThreadCache {
         MAX_LARGE_LIST_BYTES.store(max_bytes, Ordering::Relaxed);
     }
 
+    /// Likewise for small blocks. The default is 16 MiB.
+    pub fn set_small_limit(max_bytes: usize) {
+        MAX_SMALL_LIST_BYTES.store(max_bytes, Ordering::Relaxed);
+    }
+
     pub fn enable_cache() -> ThreadCache {
+        let list_bytes = MAX_SMALL_LIST_BYTES.load(Ordering::Relaxed) / SIZE_COUNT;
         iter_block_layouts()
-            .for_each(|block| access_list(block, |list| list.spare_count.set(MAX_LIST_BYTES / block.size())));
+            .for_each(|block| access_list(block, |list| list.spare_count.set(list_bytes / block.size())));
         ThreadCache::enable_large_blocks()
     }
 

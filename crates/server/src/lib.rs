@@ -31,4 +31,5 @@ pub use config::{
 pub use lifecycle::startup::run_node;
 pub use proxy::{ProxyConfig, run_proxy};
 pub use salvage::SalvageSource;
+pub use system::purging_allocator::PurgingAllocator;
 pub use zonemeta_node::POSITION_FAMILIES;

@@ -14,6 +14,7 @@ use zonemeta_storage::{FileSystem, OsFileSystem};
 use crate::NodeConfig;
 use crate::system::affinity::find_worker_cores;
 use crate::system::huge_pages::start_collapse_thread;
+use crate::system::purging_allocator::PurgingAllocator;
 
 /// Code, threads, queues and the allocator's free memory.
 const RESERVED_MEMORY_BYTES: usize = 64 << 20;
@@ -31,6 +32,10 @@ const MIN_COLLAPSE_BUDGET_BYTES: usize = 16 << 20;
 const THREAD_CACHE_BYTES: usize = 4 << 20;
 /// With a lower limit per worker, threads keep none.
 const MIN_THREAD_CACHE_MEMORY_BYTES: usize = 448 << 20;
+/// Below this limit, the code and the allocator's free memory would exceed [`RESERVED_MEMORY_BYTES`] by more than the unused
+/// shares cover. Such a node purges freed blocks, and its threads keep few small ones, each of which keeps a page resident.
+const MIN_UNPURGED_MEMORY_BYTES: usize = 256 << 20;
+const PURGED_THREAD_CACHE_BYTES: usize = 1 << 20;
 /// Shares of the remaining memory. At worst five write buffers and twice the retained log exist at once. The pool has
 /// what they and the cache leave.
 const LARGE_MEMORY_DIVISORS: MemoryDivisors = MemoryDivisors { cache: 4, buffer: 16, retained_log: 8 };
@@ -174,9 +179,15 @@ fn compute_thread_cache_bytes(limit_bytes: usize, worker_count: usize) -> usize 
 
 /// Affects the whole process. Call it before the node's threads start.
 pub(crate) fn configure_allocator(config: &NodeConfig) {
-    let cache_bytes =
-        compute_thread_cache_bytes(read_memory_limit(config.memory_mib), compute_worker_count(config));
-    zonemeta_memory::ThreadCache::set_large_limit(cache_bytes);
+    let limit_bytes = read_memory_limit(config.memory_mib);
+    zonemeta_memory::ThreadCache::set_large_limit(compute_thread_cache_bytes(
+        limit_bytes,
+        compute_worker_count(config),
+    ));
+    if limit_bytes < MIN_UNPURGED_MEMORY_BYTES {
+        zonemeta_memory::ThreadCache::set_small_limit(PURGED_THREAD_CACHE_BYTES);
+        PurgingAllocator::enable_purges();
+    }
     if can_afford_huge_page_heap(config) {
         return;
     }
