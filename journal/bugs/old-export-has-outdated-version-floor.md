@@ -8,7 +8,9 @@
 
 **Fix.** For a file without a source, the seven assumed epochs also count from the epoch of each revision.
 
-**What remains.** A file without a record from the latest epochs equals the export of a cluster that never left version 6. Refusing all such files would make them unusable once the inventory is lost.
-A node cannot refuse the export either, because its requests are those of any listing. `--source-inventory`, or the current command line, gives the right versions.
+Beyond epoch 7, nodes and proxies also refuse the list of buckets to a program of 0.3.0. Its export starts with that request, which is also that of `bucket list`, so that fails too.
 
-**Tests.** `exceed_the_epoch_of_the_revisions_in_an_export_without_a_source` and `known_issue_repeat_versions_after_an_export_that_shows_no_epoch`.
+**What remains.** A cluster of 0.4.0 has no such refusal. Its file without a record from the latest epochs equals the export of a cluster that never left version 6. Refusing all such files would make them unusable once the inventory is lost.
+The only floor that is right for both would use up every epoch of the target. `--source-inventory`, or the current command line, gives the right versions.
+
+**Tests.** `refuse_the_bucket_list_of_version_6_beyond_epoch_7`, `exceed_the_epoch_of_the_revisions_in_an_export_without_a_source` and `known_issue_repeat_versions_after_an_export_that_shows_no_epoch`.

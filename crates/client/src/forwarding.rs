@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zonemeta_protocol::{
-    ClusterMap, Error, ErrorCode, MonotonicTime, Now, Operation, Output, Rejection, Reply,
+    ClusterMap, Error, ErrorCode, MonotonicTime, Now, Operation, Output, RecoveryEpoch, Rejection, Reply,
 };
 
 use crate::client::Client;
@@ -63,6 +63,11 @@ pub struct Forwarder<'a> {
 }
 
 impl Forwarder<'_> {
+    /// See [`RecoveryEpoch::find_published`].
+    pub fn find_epoch(&self) -> Option<RecoveryEpoch> {
+        RecoveryEpoch::find_published(self.driver.core.get_map()?)
+    }
+
     pub fn start_operation(
         &mut self,
         operation: Operation,

@@ -1,9 +1,12 @@
 //! What a program of an earlier release may not do, because it would omit a part of the work without an error.
 
 use crate::{
-    CatalogEntry, ClusterChange, ControlRequest, ControlResponse, Error, Feature, Operation, Output,
-    PlacementRequest, Reply, RequestBody, ShardRequest,
+    CatalogEntry, ClusterChange, ControlRequest, ControlResponse, CredentialRequest, Error, Feature,
+    Operation, Output, PlacementRequest, RecoveryEpoch, Reply, RequestBody, ShardRequest,
 };
+
+/// An import without the source's inventory allows for this epoch in an export of 0.3.0, which records none.
+const MAX_UNRECORDED_EPOCH: RecoveryEpoch = RecoveryEpoch(7);
 
 /// The program at the other end of a client's connection.
 #[derive(Clone, Copy, Debug)]
@@ -14,7 +17,13 @@ pub struct CallerRelease {
 }
 
 impl CallerRelease {
-    pub fn check_request(self, cluster_version: u32, body: &RequestBody) -> Result<(), Error> {
+    /// `find_epoch` returns [`RecoveryEpoch::find_published`].
+    pub fn check_request(
+        self,
+        cluster_version: u32,
+        body: &RequestBody,
+        find_epoch: impl FnOnce() -> Option<RecoveryEpoch>,
+    ) -> Result<(), Error> {
         if self.is_proxy
             && self.wire_version < cluster_version
             && Feature::CurrentProxies.is_enabled(cluster_version)
@@ -25,20 +34,49 @@ impl CallerRelease {
             )));
         }
         match body {
-            RequestBody::Shard(_, request) => self.check_shard_request(request),
-            RequestBody::Relay(_, request) => self.check_shard_request(request),
+            RequestBody::Shard(_, request) => self.check_shard_request(request, find_epoch),
+            RequestBody::Relay(_, request) => self.check_shard_request(request, find_epoch),
             _ => Ok(()),
         }
     }
 
-    pub fn check_operation(self, operation: &Operation) -> Result<(), Error> {
+    pub fn check_operation(
+        self,
+        operation: &Operation,
+        find_epoch: impl FnOnce() -> Option<RecoveryEpoch>,
+    ) -> Result<(), Error> {
         let Operation::CallShard { request, .. } = operation else { return Ok(()) };
-        self.check_shard_request(request)
+        self.check_shard_request(request, find_epoch)
     }
 
-    /// An earlier `admin upgrade` lacks the checks and the later steps of the new version.
-    fn check_shard_request(self, request: &ShardRequest) -> Result<(), Error> {
-        if let ShardRequest::Control(ControlRequest::Placement(request)) = request
+    fn check_shard_request(
+        self,
+        request: &ShardRequest,
+        find_epoch: impl FnOnce() -> Option<RecoveryEpoch>,
+    ) -> Result<(), Error> {
+        let ShardRequest::Control(request) = request else { return Ok(()) };
+        if let ControlRequest::Credential(request) = request
+            && matches!(**request, CredentialRequest::Put { .. } | CredentialRequest::Revoke { .. })
+            && !Feature::RecordedCredentials.is_enabled(self.wire_version)
+        {
+            return Err(Error::invalid_argument(format!(
+                "the program has wire version {}, and records no change of a credential in the inventory, so `admin recover` \
+                 could undo it; nothing has changed, so repeat the command with the cluster's release",
+                self.wire_version
+            )));
+        }
+        // An export of 0.3.0 starts with this request.
+        if matches!(request, ControlRequest::ListBuckets { .. })
+            && !Feature::RecoveryEpochs.is_enabled(self.wire_version)
+            && let Some(epoch) = find_epoch().filter(|&epoch| epoch > MAX_UNRECORDED_EPOCH)
+        {
+            return Err(Error::invalid_argument(format!(
+                "the cluster is in recovery epoch {epoch}, and an export of release 0.3.0 supports up to \
+                 {MAX_UNRECORDED_EPOCH}; upgrade this program to list buckets"
+            )));
+        }
+        // An earlier `admin upgrade` lacks the checks and the later steps of the new version.
+        if let ControlRequest::Placement(request) = request
             && let PlacementRequest::ChangeClusterOnce { change: ClusterChange::SetVersion(version), .. } =
                 **request
             && version > self.wire_version
@@ -89,23 +127,50 @@ mod tests {
             (6, false, 8, true),
         ] {
             let caller = CallerRelease { wire_version, is_proxy };
-            let result = caller.check_request(cluster_version, &RequestBody::Ping);
+            let result = caller.check_request(cluster_version, &RequestBody::Ping, || None);
             assert_eq!(result.is_ok(), is_accepted, "{caller:?} at cluster_version {cluster_version}");
         }
+    }
+
+    /// Returns whether a node and a proxy accept `request` from wire versions 6, 7 and 8.
+    fn check_control_request(request: ControlRequest, epoch: u8) -> [bool; 3] {
+        let request = ShardRequest::Control(request);
+        let body = RequestBody::Shard(ShardId::CONTROLLER, request.clone());
+        let operation = Operation::CallShard { shard_id: ShardId::CONTROLLER, request: Box::new(request) };
+        [6, 7, 8].map(|wire_version| {
+            let (caller, find_epoch) =
+                (CallerRelease { wire_version, is_proxy: false }, || Some(RecoveryEpoch(epoch)));
+            let is_accepted = caller.check_request(6, &body, find_epoch).is_ok();
+            assert_eq!(caller.check_operation(&operation, find_epoch).is_ok(), is_accepted);
+            is_accepted
+        })
     }
 
     #[test]
     fn refuse_upgrade_beyond_the_version_of_the_command_line() {
         let change = ClusterChange::SetVersion(8);
         let request = PlacementRequest::ChangeClusterOnce { change_count: 0, token: 1, change };
-        let request = ShardRequest::Control(ControlRequest::Placement(Box::new(request)));
-        let body = RequestBody::Shard(ShardId::CONTROLLER, request.clone());
-        let operation = Operation::CallShard { shard_id: ShardId::CONTROLLER, request: Box::new(request) };
-        for wire_version in 6..=8 {
-            let caller = CallerRelease { wire_version, is_proxy: false };
-            let results = [caller.check_request(6, &body), caller.check_operation(&operation)];
-            assert_eq!(results.map(|result| result.is_ok()), [wire_version == 8; 2]);
-        }
+        assert_eq!(
+            check_control_request(ControlRequest::Placement(Box::new(request)), 0),
+            [false, false, true]
+        );
+    }
+
+    #[test]
+    fn refuse_a_change_of_a_credential_by_an_earlier_release() {
+        let revocation = CredentialRequest::Revoke { name: "web".into() };
+        assert_eq!(check_control_request(revocation.into(), 0), [false, false, true]);
+        assert_eq!(
+            check_control_request(CredentialRequest::ListChanges { after_version: 0 }.into(), 0),
+            [true; 3]
+        );
+    }
+
+    #[test]
+    fn refuse_the_bucket_list_of_version_6_beyond_epoch_7() {
+        let request = ControlRequest::ListBuckets { start_after: String::new() };
+        assert_eq!(check_control_request(request.clone(), 7), [true; 3]);
+        assert_eq!(check_control_request(request, 8), [false, true, true]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use zonemeta_engine::SharedScheduler;
 use zonemeta_node::{NodeSettings, SharedMap, WorkerAssignment};
-use zonemeta_protocol::{ClusterId, Hello, MIN_WIRE_VERSION, NodeId, NodeInfo};
+use zonemeta_protocol::{ClusterId, Hello, MIN_WIRE_VERSION, NodeId, NodeInfo, RecoveryEpoch};
 use zonemeta_transport::TlsContext;
 
 use crate::NodeConfig;
@@ -89,6 +89,11 @@ impl Host {
 
     pub fn get_cluster_version(&self) -> u32 {
         self.process.map.get().map_or(MIN_WIRE_VERSION, |map| map.get_cluster_version())
+    }
+
+    /// See [`RecoveryEpoch::find_published`].
+    pub fn find_epoch(&self) -> Option<RecoveryEpoch> {
+        RecoveryEpoch::find_published(&self.process.map.get()?.get_map())
     }
 
     /// Makes `admin upgrade` refuse until the result is dropped.

@@ -370,7 +370,8 @@ impl Router {
         if let Err(error) = role.authorize_request(&request.body) {
             self.reject_request(connection, request.id, Rejection::PermissionDenied(error.message));
         } else if release.wire_version < WIRE_VERSION
-            && let Err(error) = release.check_request(self.host.get_cluster_version(), &request.body)
+            && let Err(error) = release
+                .check_request(self.host.get_cluster_version(), &request.body, || self.host.find_epoch())
         {
             self.reject_request(connection, request.id, Rejection::InvalidArgument(error.message));
         } else if self.local_request_bytes >= MAX_REQUEST_BYTES_PER_ROUND {

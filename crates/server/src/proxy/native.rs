@@ -268,7 +268,9 @@ impl CallerConnection {
         let mut operation =
             encoded.decode_operation().map_err(|error| Rejection::InvalidArgument(error.to_string()))?;
         let execution = self.caller.authorize_operation(&mut operation).map_err(convert_refusal)?;
-        self.release.check_operation(operation.get_unbound()).map_err(convert_refusal)?;
+        self.release
+            .check_operation(operation.get_unbound(), || forwarder.find_epoch())
+            .map_err(convert_refusal)?;
         let timeout = Duration::from_millis(MAX_TIMEOUT_MS.min(timeout_ms.into()));
         let options = Options::with_timeout(timeout - MAX_RESPONSE_MARGIN.min(timeout / 20));
         if execution == Execution::Direct {
