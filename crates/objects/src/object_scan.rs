@@ -242,8 +242,10 @@ impl ObjectScan<'_> {
                 })
             {
                 let (_, record) = split_relocated_bytes(record)?;
-                *is_latest = &position.0[..] >= self.start
-                    || read_latest_row(self.reader, &position)?.is_some_and(|row| row.starts_with(record));
+                *is_latest = PackedRecord::parse_bytes(record)?.is_delete_marker()
+                    && (&position.0[..] >= self.start
+                        || read_latest_row(self.reader, &position)?
+                            .is_some_and(|row| row.starts_with(record)));
             }
             rows.push(BulkRow { position, content });
         }

@@ -7,7 +7,7 @@ use zonemeta_protocol::{
 };
 use zonemeta_storage::{RowReader, StorageError, StorageResult};
 
-use crate::record_row::{RecordRow, slice_record};
+use crate::record_row::{RecordRow, decode_row, slice_record};
 use crate::rows::{self, RECORD_FAMILY, VERSION_FAMILY};
 use crate::scan::{find_common_prefix_length, scan_family};
 
@@ -35,12 +35,12 @@ pub(crate) fn read_record_or_marker(
     position: &Position,
     version: Option<u64>,
 ) -> StorageResult<Reply> {
-    let Some(latest) = read_latest_row(reader, position)? else { return Ok(Reply::Record(None)) };
-    let latest_version = RecordRow::decode(&latest)?.packed.stamp.version;
-    let older_version = version.filter(|&version| version != latest_version);
+    let latest = read_latest_row(reader, position)?;
+    let latest_version = decode_row(latest.as_ref())?.map(|row| row.packed.stamp.version);
+    let older_version = version.filter(|&version| Some(version) != latest_version);
     let value = match older_version {
         Some(version) => reader.get(&rows::encode_version_key(position, version))?,
-        None => Some(latest),
+        None => latest,
     };
     match value {
         Some(value) if RecordRow::decode(&value)?.packed.is_delete_marker() => {
@@ -55,9 +55,15 @@ pub(crate) fn read_record_or_marker(
     }
 }
 
+/// Returns the key's record, or else its delete marker. A key has neither, but older versions, once a recovery has erased a
+/// damaged block.
 pub(crate) fn read_latest_row(reader: &dyn RowReader, position: &Position) -> StorageResult<Option<Bytes>> {
     match reader.get(&rows::encode_position_key(RECORD_FAMILY, position))? {
-        None => Ok(rows::read_newest_versions(reader, position, 1)?.pop()),
+        None => {
+            let newest = rows::read_newest_versions(reader, position, 1)?.pop();
+            let is_marker = decode_row(newest.as_ref())?.is_some_and(|row| row.packed.is_delete_marker());
+            Ok(newest.filter(|_| is_marker))
+        }
         record => Ok(record),
     }
 }
@@ -74,17 +80,23 @@ pub(crate) fn scan_versions(
     let current = scan_family(reader, RECORD_FAMILY, request, shard_end, build_entry)?;
     let history = scan_family(reader, VERSION_FAMILY, request, shard_end, build_entry)?;
     let mut entries = read_leading_entries(reader, request, include_content)?;
-    entries.extend(current.entries.into_iter().chain(history.entries));
-    entries.sort_by(|left, right| left.get_order().cmp(&right.get_order()));
-    entries.dedup_by(|left, right| left.get_order() == right.get_order());
-    for key_entries in entries.chunk_by_mut(|left, right| left.get_key() == right.get_key()) {
-        if let ListEntry::Version(version) = &mut key_entries[0] {
+    entries.extend(current.entries);
+    for entry in &mut entries {
+        if let ListEntry::Version(version) = entry {
             version.is_latest = true;
         }
     }
-    let mut reached = current.reached.min(history.reached);
+    entries.extend(history.entries);
+    entries.sort_by(|left, right| left.get_order().cmp(&right.get_order()));
+    entries.dedup_by(|left, right| left.get_order() == right.get_order());
     let (slot, bucket_id, start) =
         request.range.start.split().expect("validation rejects truncated positions");
+    for key_entries in entries.chunk_by_mut(|left, right| left.get_key() == right.get_key()) {
+        if let ListEntry::Version(version) = &mut key_entries[0] {
+            version.is_latest |= version.is_delete_marker && start <= &encode_key(&version.key)[..];
+        }
+    }
+    let mut reached = current.reached.min(history.reached);
     let build_position = |bound: &[u8]| Position::new(slot, bucket_id, bound);
     entries.retain(|entry| {
         let bound = entry.build_start();
