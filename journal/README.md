@@ -6,6 +6,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [Admission control](admission.md)
 - [Applications that repeat every failed call](application-retries.md)
 - [Manifests that cannot regress](backup-manifests.md)
+- [The requests of many backup processes](backup-processes.md)
 - [Backup and restore](backup.md)
 - [Measuring the baseline](baseline.md)
 - [Batching requests, frames and log writes](batching.md)

@@ -6,8 +6,8 @@
 
 **Cause.** The lookup read only the current record, and compared the ID with its `modified_at`, which a revision does not change.
 
-**Fix.** Every import keeps its own outcome, longer than that of any earlier request ID, and its digest marks it as an import. A request without an outcome therefore reads the key's later outcomes,
-and is `expired` if one is an import. The machine state has the time of the shard's latest import, so only earlier IDs pay for those two range reads.
+**Fix.** Every import keeps its own outcome, longer than that of any earlier request ID, and its digest marks it as an import. A request without an outcome therefore [searches for a later import](import-search-reads-all-outcomes.md) of its key,
+and is `expired` if there is one. The machine state has the time of the shard's latest import, so only earlier IDs pay for that search.
 
 **First attempt.** It stored no time. Every lookup without an outcome then took a read job, as after each failover, and writes could not afford the reads at all, so a repetition still took effect.
 

@@ -17,7 +17,7 @@ So an import into an existing bucket, and a restore of a bucket that a recovery 
 That misses a noncurrent version and a later revision, because a lookup reads only the record, and a revision has no time. Raising the descriptor's time with each import was rejected without a trial:
 it would refuse the delayed writes of all other keys, and would reach only the shards with an import. [A later fix](import-object-denies-committed-write.md) covers both.
 
-**Not covered.** A node of an earlier release, for which [imports are refused](import-beside-earlier-release.md), and an ID that was ahead of the clock by more than the time until the restore.
+**Not covered.** A node of an earlier release, for which [imports are refused](import-beside-earlier-release.md). An ID that was ahead of the clock has [its own fix](restore-denies-future-request.md).
 
 **Tests.** [`migrations.rs`](../../crates/cli/tests/end_to_end/restore/migrations.rs) and `restore_into_buckets_whose_deletion_a_recovery_has_lost`.
 

@@ -33,6 +33,12 @@ pub struct FeedProgress {
     pub resolved_time: Option<Timestamp>,
     pub change_count: u64,
     pub max_revision: u64,
+    /// See [`zonemeta_protocol::ChangePage::latest_request_time`]. Release 0.4.0 omits it.
+    #[serde(default)]
+    pub latest_request_time: Timestamp,
+    /// See [`FeedProgress::has_backlog`].
+    #[serde(skip)]
+    pub backlog_end: Option<Timestamp>,
 }
 
 /// Limits `controller_time`, which follows one wrong clock while a voter is down, by this host's and the shards' times.
@@ -111,6 +117,11 @@ impl FeedProgress {
         FeedProgress { resolved_time: Some(time), ..FeedProgress::default() }
     }
 
+    /// Whether it may lack a write that was acknowledged before the first read since `backlog_end` was `None`.
+    pub fn has_backlog(&self) -> bool {
+        self.backlog_end.is_none() || self.resolved_time < self.backlog_end
+    }
+
     pub fn build_operation(&self, partition: &str, hold_id: u64) -> Operation {
         let start_time =
             self.resolved_time.filter(|_| self.cursor.is_none()).map(|time| Timestamp(time.0 + 1));
@@ -127,6 +138,9 @@ impl FeedProgress {
         let Output::Changes(page) = output else { return Err(describe_malformed_output("a ChangePage")) };
         (self.cursor, self.resolved_time) =
             (Some(page.cursor), self.resolved_time.max(Some(page.resolved_time)));
+        let backlog_end = page.backlog_end.max(page.resolved_time);
+        self.backlog_end = Some(self.backlog_end.map_or(backlog_end, |time| time.min(backlog_end)));
+        self.latest_request_time = self.latest_request_time.max(page.latest_request_time);
         self.change_count += page.changes.len() as u64;
         let revisions = page.changes.iter().map(|change| change.revision);
         self.max_revision = revisions.fold(self.max_revision, u64::max);

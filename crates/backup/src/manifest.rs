@@ -128,7 +128,12 @@ impl Manifest {
             self.sequence = stored.sequence;
             stored
         } else {
-            std::mem::replace(self, stored)
+            let other = std::mem::replace(self, stored);
+            self.feeds
+                .iter_mut()
+                .zip(&other.feeds)
+                .for_each(|(feed, own)| feed.backlog_end = own.backlog_end);
+            other
         };
         self.merge_scans_and_expiries(other);
     }

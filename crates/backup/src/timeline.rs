@@ -1,5 +1,7 @@
 //! Which times a backup can restore, and from which generations.
 
+use std::ops::Range;
+
 use zonemeta_protocol::{Error, ErrorCode, RecoveryEpoch, Timestamp};
 
 use crate::{Manifest, Plan};
@@ -169,6 +171,19 @@ impl Interval<'_> {
             epochs.map(|epoch| epoch.get_versions().end() + 1).chain([generation.plan.version_floor])
         });
         floors.max().unwrap_or(0)
+    }
+
+    /// See [`Manifest::clock_leads`].
+    pub fn iter_clock_leads(&self) -> impl Iterator<Item = &Range<Timestamp>> {
+        let manifests = self.generations.iter().flat_map(|generation| &generation.manifests);
+        manifests.flat_map(|manifest| &manifest.clock_leads)
+    }
+
+    /// Returns the time of the latest request ID of its writes.
+    pub fn find_latest_request_time(&self) -> Timestamp {
+        let manifests = self.generations.iter().flat_map(|generation| &generation.manifests);
+        let feeds = manifests.flat_map(|manifest| &manifest.feeds);
+        feeds.map(|feed| feed.latest_request_time).max().unwrap_or_default()
     }
 
     /// Returns the time up to which the changes of the generation at `index` count. Its files can have later ones, which

@@ -41,7 +41,7 @@ pub enum HoldCommand {
         #[arg(long)]
         accept_data_loss: bool,
     },
-    /// After `zonemeta restore`: state that its source cluster serves nobody any more, so that this one lists garbage
+    /// After `zonemeta restore` or `import`: state that its source cluster serves nobody any more, so that this one lists garbage
     RetireSource,
 }
 
@@ -55,17 +55,10 @@ pub async fn run_hold_command(session: &Session, command: HoldCommand) -> Result
         }
         HoldCommand::RetireSource => {
             let mut holds = client.list_garbage_holds().await?.holds;
-            holds.retain(|hold| {
-                // An operator can choose such a name too, but not a hold without an expiry.
-                hold.name.starts_with(RESTORE_HOLD_PREFIX)
-                    && hold.expires_at.0 > hold.created_at.0 + MIN_PERMANENT_HOLD_MS
-                    && hold.state != HoldState::Released
-            });
-            if !holds.is_empty() {
-                record_retirement(session).await?;
-            }
+            holds.retain(is_restore_hold);
+            record_retirement(session).await?;
             for (released_count, hold) in holds.iter().enumerate() {
-                client.release_garbage_hold(hold.hold_id).await.inspect_err(|_| {
+                release_hold(session, hold.hold_id, true).await.inspect_err(|_| {
                     print_notice(format_args!(
                         "Released {released_count} of {} holds of restores.",
                         holds.len()
@@ -95,11 +88,7 @@ pub async fn run_hold_command(session: &Session, command: HoldCommand) -> Result
         }
         HoldCommand::Release { hold_id, accept_data_loss: true } => {
             let is_recorded = record_release(session, hold_id).await?;
-            client
-                .execute(
-                    HoldRequest::Release { hold_id, is_recorded }.into(),
-                    session.timeout.map_or_else(Options::default, Options::with_timeout),
-                )
+            release_hold(session, hold_id, is_recorded)
                 .await
                 .inspect_err(|_| {
                     if is_recorded {
@@ -116,11 +105,26 @@ pub async fn run_hold_command(session: &Session, command: HoldCommand) -> Result
     session.print_result(Output::GarbageHold(hold), &text)
 }
 
+fn is_restore_hold(hold: &GarbageHold) -> bool {
+    // An operator can choose such a name too, but not a hold without an expiry.
+    hold.name.starts_with(RESTORE_HOLD_PREFIX)
+        && hold.expires_at.0 > hold.created_at.0 + MIN_PERMANENT_HOLD_MS
+        && hold.state != HoldState::Released
+}
+
+async fn release_hold(session: &Session, hold_id: u64, is_recorded: bool) -> Result<Output, Error> {
+    let options = session.timeout.map_or_else(Options::default, Options::with_timeout);
+    session.client.execute(HoldRequest::Release { hold_id, is_recorded }.into(), options).await
+}
+
 /// Precedes the release, so that no restore finds the hold in force afterwards. Returns false without an inventory, and for
 /// an unknown ID, which a later hold can get.
 async fn record_release(session: &Session, hold_id: u64) -> Result<bool> {
-    if session.client.list_garbage_holds().await?.holds.iter().all(|hold| hold.hold_id != hold_id) {
-        return Ok(false);
+    let holds = session.client.list_garbage_holds().await?.holds;
+    let Some(hold) = holds.iter().find(|hold| hold.hold_id == hold_id) else { return Ok(false) };
+    if is_restore_hold(hold) {
+        // The backups that rely on it are those of the source.
+        record_retirement(session).await?;
     }
     session.update_optional_inventory(|next| _ = next.released_hold_ids.insert(hold_id)).await
 }

@@ -47,6 +47,7 @@ impl ObjectMachine {
                     stamp: self.commit_clock.get_next_stamp(),
                     last_revision: (self.epoch.is_some() || self.version_counter == 0)
                         .then_some(self.version_counter),
+                    latest_request_time: self.get_latest_request_time(context),
                     ..BulkPage::default()
                 };
                 // Another leader would reuse the counters of unapplied writes.

@@ -59,7 +59,7 @@ impl Evaluation<'_> {
     pub(crate) fn is_condition_met(&self, related: Option<&RelatedRows>) -> StorageResult<bool> {
         let record = self.record.as_ref();
         Ok(match self.write.condition {
-            Condition::None => true,
+            Condition::None | Condition::IfNotDeleted => true,
             Condition::IfAbsent => record.is_none(),
             Condition::IfVersion(version) => record.is_some_and(|row| row.packed.stamp.version == version),
             Condition::IfRevision { revision, version } => {
@@ -76,6 +76,7 @@ impl Evaluation<'_> {
             }
             Condition::IfLatestVersion(version) => {
                 let marker = decode_row(related.and_then(|rows| rows.newest_versions.first()))?;
+                let marker = marker.filter(|row| row.packed.is_delete_marker());
                 record.or(marker.as_ref()).is_some_and(|row| row.packed.stamp.version == version)
             }
             Condition::IfUnchanged { revision, .. } => {

@@ -61,6 +61,7 @@ impl HistoryFreeRanges {
 /// Whether `write` needs no related rows other than the history of its key.
 fn is_restoring_import(write: &KeyWrite) -> bool {
     write.condition == Condition::None
+        && !write.keeps_deletes
         && matches!(&write.mutation, Mutation::Import(import) if import.restore_deleted)
 }
 

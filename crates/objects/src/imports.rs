@@ -8,16 +8,18 @@ use zonemeta_protocol::{
 };
 use zonemeta_storage::{RowReader, StorageResult};
 
-use crate::digest::is_import;
 use crate::extents::ExtentSet;
 use crate::key_change::{KeyChange, NewVersion, StoredVersion};
 use crate::machine::ObjectMachine;
 use crate::record_row::{ImportRevisions, RecordRow, StoredDigest, decode_row, replace_relocated_bytes};
 use crate::related_rows::RelatedRows;
 use crate::relocated_bytes::RelocatedBytes;
-use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, RECORD_FAMILY, StoredOutcome};
+use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, RECORD_FAMILY};
 use crate::tombstones::{ImportTombstone, compute_fingerprint, visit_tombstones};
 use crate::write::Evaluation;
+
+/// Follows the position in the key of an import's row. No request ID starts with `0xFE`.
+const IMPORT_KEY_SEPARATOR: [u8; 2] = [0, 0xFE];
 
 /// What the rows of a key show of the deletes and releases that an import would undo.
 #[derive(Clone, Copy, Default)]
@@ -81,9 +83,15 @@ impl Removals {
     }
 }
 
+/// Returns the key of the row that shows the committed import `uuid` once its outcome has left the record. A search among the
+/// outcomes would read every later write of the key. The sweep purges it like an outcome.
+pub(crate) fn encode_import_key(position: &Position, uuid: Uuid) -> Vec<u8> {
+    [&[OUTCOME_FAMILY], &position.0[..], &IMPORT_KEY_SEPARATOR, uuid.as_bytes()].concat()
+}
+
 /// Whether an import of the key with a request ID after `uuid` is applied. Its version can be the result of `uuid` in its source.
 ///
-/// An outcome moves from the record to a garbage row and then to an outcome row, so reads in this order meet it.
+/// The entry that replaces an imported record writes its [row](encode_import_key), so reads in this order meet one of them.
 pub(crate) fn has_later_import(
     reader: &dyn RowReader,
     position: &Position,
@@ -93,18 +101,11 @@ pub(crate) fn has_later_import(
     let record = reader.get(&rows::encode_position_key(RECORD_FAMILY, position))?;
     let mut is_found =
         decode_row(record.as_ref())?.is_some_and(|row| row.is_imported() && is_later(row.uuid));
-    for family in [GARBAGE_FAMILY, OUTCOME_FAMILY] {
-        let [start, end] = [uuid, Uuid::max()].map(|bound| rows::encode_outcome_key(family, position, bound));
-        rows::visit_rows(reader, &start, &end, |key, value| {
-            let StoredOutcome { outcome, digest } = rows::decode_outcome(value)?;
-            let import_uuid = rows::decode_outcome_key_uuid(key)?;
-            is_found |= matches!(outcome, WriteOutcome::Committed { .. })
-                && digest.is_some_and(is_import)
-                && rows::is_request_uuid(import_uuid)
-                && is_later(import_uuid);
-            Ok(!is_found)
-        })?;
-    }
+    let [start, end] = [uuid, Uuid::max()].map(|bound| encode_import_key(position, bound));
+    rows::visit_rows(reader, &start, &end, |key, _| {
+        is_found |= is_later(rows::decode_outcome_key_uuid(key)?);
+        Ok(!is_found)
+    })?;
     Ok(is_found)
 }
 
@@ -176,10 +177,14 @@ impl ObjectMachine {
         };
         // A delete without versioning or an expiry has removed this version, so it must not return as a noncurrent one either.
         let is_deleted = existing.is_none() && !is_latest && related.removals.newer_delete_at.is_some();
-        if !is_accepted {
+        let Removals { newer_delete_at, is_version_deleted, is_released } = related.removals;
+        if !is_accepted
+            || write.keeps_deletes && (newer_delete_at.is_some() || is_version_deleted || is_released)
+        {
             return Ok(self.record_failure(evaluation, WriteFailure::NotImported));
         } else if !import.restore_deleted
             && (is_deleted || self.may_be_removed(evaluation, &related.removals, import))
+            || write.keeps_deletes && self.buckets.retention.is_discarded(position)
         {
             return Ok(self.record_failure(evaluation, WriteFailure::MayBeCollected));
         }

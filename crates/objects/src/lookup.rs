@@ -63,6 +63,8 @@ pub(crate) struct KeyWrite {
     pub mutation: Mutation,
     /// Of a [`Mutation::Restore`], whose `mutation` is a put.
     pub hold_id: Option<u64>,
+    /// Whether it had [`Condition::IfNotDeleted`], and its stripe may have had a tombstone at the start of its lookup.
+    pub keeps_deletes: bool,
     pub version_base: u64,
     pub is_versioned: bool,
     /// Whether the signature of the request covers its bucket ID, stripes, `version_base` and `is_versioned`.
@@ -279,6 +281,11 @@ impl ObjectMachine {
         mut request: KeyRequest,
     ) -> StorageResult<Option<Position>> {
         self.override_settings(&mut request);
+        if let KeyAction::Write(write) = &mut request.action
+            && write.keeps_deletes
+        {
+            write.keeps_deletes = self.buckets.retention.has_had_tombstones(&request.position);
+        }
         let mut lookup = self.copy_in_flight_rows(request);
         let needs_related_rows = lookup.request.find_related_write().is_some()
             && !self.check_absent_history(context, &lookup.request);

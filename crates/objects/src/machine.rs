@@ -9,9 +9,9 @@ use rustc_hash::FxHashMap;
 use zonemeta_memory::MemoryClass;
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{
-    BucketCommand, Feature, KeyQuery, MonotonicTime, Mutation, Position, PositionRange, RecoveryEpoch,
-    Rejection, Reply, ScanKind, ScanRequest, ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid,
-    WriteRequest,
+    BucketCommand, Condition, Feature, KeyQuery, MonotonicTime, Mutation, Position, PositionRange,
+    RecoveryEpoch, Rejection, Reply, ScanKind, ScanRequest, ShardDescriptor, ShardId, ShardRequest,
+    SigningKey, Timestamp, Uuid, WriteRequest,
 };
 use zonemeta_replication::{
     LifecycleLag, MachineContext, MachineEffects, Proposal, ReadOutput, ReplyId, RequestRead,
@@ -175,6 +175,8 @@ pub struct ObjectMachine {
     pub(crate) tombstones_since_ms: Option<u64>,
     /// See [`StateExtension::imported_at_ms`]. 0 for none.
     pub(crate) imported_at_ms: u64,
+    /// See [`StateExtension::latest_request_ms`]. 0 for none.
+    pub(crate) latest_request_ms: u64,
     pub(crate) clock: ShardClock,
     pub(crate) commit_clock: CommitClock,
     pub(crate) caller_lead: CallerLead,
@@ -221,6 +223,7 @@ impl ObjectMachine {
             legacy_version_counter: state.legacy_version_counter,
             tombstones_since_ms: state.tombstones_since_ms,
             imported_at_ms: state.extension.imported_at_ms.unwrap_or(0),
+            latest_request_ms: state.extension.latest_request_ms.unwrap_or(0),
             clock: ShardClock::new(state.time, settings.outcome_retention),
             garbage_grace_period_ms: settings.garbage_grace_period.as_millis() as u64,
             policy: Sequenced::default(),
@@ -276,6 +279,11 @@ impl ObjectMachine {
         );
     }
 
+    /// See [`zonemeta_protocol::BulkPage::latest_request_time`].
+    pub(crate) fn get_latest_request_time(&self, context: &MachineContext<'_>) -> Timestamp {
+        Timestamp(self.latest_request_ms.max(context.median_clock.earliest_ms))
+    }
+
     fn seal_proposal(&mut self) {
         self.finish_log_row();
         self.write_counter_rows();
@@ -288,6 +296,8 @@ impl ObjectMachine {
                 lifecycle_clock: self.lifecycle.get_clock_state(),
                 imported_at_ms: Some(self.imported_at_ms)
                     .filter(|&time_ms| time_ms > self.clock.time.horizon_ms),
+                latest_request_ms: Some(self.latest_request_ms)
+                    .filter(|&time_ms| time_ms > self.commit_clock.get_reading().to_time().0),
             },
             legacy_version_counter: self.legacy_version_counter,
             tombstones_since_ms: self.tombstones_since_ms,
@@ -399,8 +409,10 @@ impl ObjectMachine {
                     Mutation::Restore { hold_id, content } => (Mutation::Put(*content), Some(hold_id)),
                     mutation => (mutation, None),
                 };
+                let keeps_deletes = condition == Condition::IfNotDeleted;
                 let action = KeyAction::Write(KeyWrite {
-                    condition,
+                    condition: if keeps_deletes { Condition::None } else { condition },
+                    keeps_deletes,
                     mutation,
                     hold_id,
                     version_base,

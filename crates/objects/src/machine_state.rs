@@ -46,6 +46,9 @@ pub(crate) struct StateExtension {
     /// The time of the latest import, until the earlier request IDs have expired. From cluster version 8 on.
     #[serde(rename = "i", with = "codec::tagged_only", skip_serializing_if = "Option::is_none")]
     pub imported_at_ms: Option<u64>,
+    /// The time of the latest executed request ID, while that is in the future. From cluster version 8 on.
+    #[serde(rename = "r", with = "codec::tagged_only", skip_serializing_if = "Option::is_none")]
+    pub latest_request_ms: Option<u64>,
 }
 
 impl MachineState {

@@ -5,6 +5,8 @@ use zonemeta_protocol::{
 };
 use zonemeta_storage::StorageResult;
 
+use crate::digest::is_import;
+use crate::imports::encode_import_key;
 use crate::key_change::{KeyChange, NewVersion};
 use crate::machine::ObjectMachine;
 use crate::record_row::{RecordRow, build_outcome};
@@ -111,6 +113,15 @@ impl ObjectMachine {
         let (sequence, batch) = self.pipeline.open_proposal();
         batch.put_row(&rows::encode_outcome_key(family, position, uuid), &value);
         if is_request {
+            if self.imported_at_ms > 0
+                && outcome.digest.is_some_and(is_import)
+                && matches!(outcome.outcome, WriteOutcome::Committed { .. })
+                && !self.clock.time.is_expired(uuid)
+            {
+                let value = StoredOutcome { outcome: WriteOutcome::Aborted, digest: None };
+                batch.put_row(&encode_import_key(position, uuid), &codec::encode_stored(&value));
+                self.sweep.record_row(get_uuid_time_ms(uuid));
+            }
             self.in_flight_outcomes.insert_row((position.clone(), uuid), outcome, sequence);
             self.outcome_filter.insert_uuid(uuid);
         }

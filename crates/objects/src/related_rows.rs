@@ -25,7 +25,7 @@ pub(crate) struct RelatedRows {
     pub upload: Option<UploadRow>,
     /// By part number: the part that the write replaces, or all parts if it ends the upload.
     pub parts: Vec<Part>,
-    /// Only for an import without `restore_deleted`.
+    /// Only for an import without `restore_deleted`, or with [`KeyWrite::keeps_deletes`].
     pub removals: Removals,
     /// For [`Condition::IfUnchanged`]: whether an outcome shows a later write that the key's versions do not show.
     pub has_later_outcome: bool,
@@ -35,7 +35,7 @@ impl RelatedRows {
     pub fn is_needed(write: &KeyWrite) -> bool {
         use Mutation::{AbortUpload, CompleteUpload, DeleteVersion, Import, PutPart, Relocate};
         matches!(write.mutation, DeleteVersion { .. } | Relocate(_))
-            || matches!(&write.mutation, Import(import) if write.is_versioned || !import.restore_deleted)
+            || matches!(&write.mutation, Import(import) if write.is_versioned || write.keeps_deletes || !import.restore_deleted)
             || matches!(write.mutation, PutPart { .. } | CompleteUpload(_) | AbortUpload { .. })
             || matches!(write.condition, Condition::IfLatestVersion(_) | Condition::IfUnchanged { .. })
     }
@@ -108,7 +108,7 @@ impl RelatedRows {
                 write.is_versioned && has_later_version(reader, position, last_revision)?;
         }
         if let Mutation::Import(import) = &write.mutation
-            && !import.restore_deleted
+            && (write.keeps_deletes || !import.restore_deleted)
         {
             let is_absent = !has_record && related.newest_versions.is_empty();
             related.removals = Removals::read_rows(reader, position, &import.record, is_absent)?;

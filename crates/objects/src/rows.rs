@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | [`RECORD_FAMILY`] | position | packed `Record`, request UUID and digest |
 //! | [`OUTCOME_FAMILY`] | position, `0x00`, UUID | [`StoredOutcome`] |
+//! | [`OUTCOME_FAMILY`] | position, `0x00`, `0xFE`, UUID of a committed import | an aborted [`StoredOutcome`] |
 //! | [`OUTCOME_FAMILY`] | position, `0x00`, `0xFF`, ID | an aborted [`StoredOutcome`], `ImportTombstone` |
 //! | [`GARBAGE_FAMILY`] | position, `0x00`, UUID | [`StoredOutcome`], [`Garbage`] |
 //! | [`VERSION_FAMILY`] | position, `0x00`, inverted version | as a record; a delete marker has no content |

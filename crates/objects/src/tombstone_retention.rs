@@ -148,6 +148,11 @@ impl RetentionTable {
         }
     }
 
+    pub fn has_had_tombstones(&self, position: &Position) -> bool {
+        let state = self.get_state(position);
+        state.is_discarded || state.usage.written_bytes > 0
+    }
+
     /// Whether a version or bytes may have been removed from the stripe of `position` without a remaining tombstone.
     pub fn is_discarded(&self, position: &Position) -> bool {
         self.get_state(position).is_discarded

@@ -2,7 +2,7 @@
 
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{
-    BucketState, DiskFullness, Mutation, Position, Rejection, Reply, Timestamp, Uuid, WriteFailure,
+    BucketState, DiskFullness, Feature, Mutation, Position, Rejection, Reply, Timestamp, Uuid, WriteFailure,
     WriteOutcome, check_write_version, get_uuid_time_ms,
 };
 use zonemeta_replication::{MachineContext, MedianClock};
@@ -123,6 +123,11 @@ impl ObjectMachine {
             None => self.record_fence(request),
             Some(write) => {
                 let now = self.assign_write_time(context, position, get_uuid_time_ms(uuid));
+                if Feature::SafeRestores.is_enabled(context.cluster_version)
+                    && !matches!(write.mutation, Mutation::Import(_))
+                {
+                    self.latest_request_ms = self.latest_request_ms.max(get_uuid_time_ms(uuid));
+                }
                 self.lifecycle.record_write(position, &write.mutation);
                 self.execute_write(&Evaluation { context, position, uuid, write, record, now }, rows)?
             }

@@ -63,7 +63,10 @@ struct Simulation {
 fn is_condition_met(condition: Condition, state: KeyState) -> bool {
     match condition {
         Condition::None => true,
-        Condition::IfRevision { .. } | Condition::IfLatestVersion(_) | Condition::IfUnchanged { .. } => {
+        Condition::IfRevision { .. }
+        | Condition::IfLatestVersion(_)
+        | Condition::IfUnchanged { .. }
+        | Condition::IfNotDeleted => {
             unreachable!("the test does not generate it")
         }
         Condition::IfAbsent => state.is_none(),

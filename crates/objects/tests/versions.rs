@@ -298,15 +298,14 @@ fn list_no_version_as_latest_whose_key_has_lost_its_record() {
         let put = build_put("key", shard.generate_uuid(), &[]);
         get_version(shard.execute_request(set_bucket_properties(put, 0, true)));
     }
-    let (layout, mut builder) =
-        (BucketLayout::new(BucketId(1), 1), zonemeta_storage::WriteBatchBuilder::default());
-    builder.delete_row(&[&[zonemeta_objects::rows::RECORD_FAMILY], &layout.locate_key("key").0[..]].concat());
+    let mut builder = zonemeta_storage::WriteBatchBuilder::default();
+    builder.delete_row(&[&[zonemeta_objects::rows::RECORD_FAMILY], &LAYOUT.locate_key("key").0[..]].concat());
     zonemeta_storage::Engine::write(&*shard.engine, &[builder.take_batch()]).unwrap();
     shard.change_leader();
     assert_eq!(shard.get_record("key"), None);
     for max_keys in [1, 1000] {
         let request = ListObjects { max_keys: Some(max_keys), ..ListObjects::default() };
-        let versions = list_all_versions(&mut shard, layout, request, None).versions;
+        let versions = list_all_versions(&mut shard, LAYOUT, request, None).versions;
         assert_eq!(Vec::from_iter(versions.iter().map(|version| version.is_latest)), [false, false]);
     }
 }

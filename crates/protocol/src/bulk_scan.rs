@@ -59,6 +59,9 @@ pub struct BulkPage {
     /// For a watermark: the highest revision that the shard has assigned, once it is in a recovery epoch.
     #[serde(default, with = "crate::codec::tagged_only")]
     pub last_revision: Option<u64>,
+    /// For a watermark: no executed write, other than an import, has a later request ID. It can be in the future.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub latest_request_time: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

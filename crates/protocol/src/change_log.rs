@@ -155,6 +155,12 @@ pub struct ChangeLogPage {
     pub is_caught_up: bool,
     /// Whether no change will ever follow, because the bucket is deleted.
     pub is_finished: bool,
+    /// For a backup: above the stamp of every applied change. `None` from an ancestor, and from release 0.4.0.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub applied_end: Option<CommitStamp>,
+    /// For a backup: see [`crate::BulkPage::latest_request_time`].
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub latest_request_time: crate::Timestamp,
 }
 
 /// An entry of the log.

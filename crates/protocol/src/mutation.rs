@@ -36,6 +36,9 @@ pub enum Condition {
         last_revision: u64,
         copied_version: u64,
     },
+    /// For a restore into another cluster, whose imports have `restore_deleted`. Skips a version that a write to this bucket has
+    /// removed, and refuses any once the stripe has discarded its tombstones. Other mutations ignore it.
+    IfNotDeleted,
 }
 
 /// A condition as the HTTP API and the command line state it.
@@ -70,6 +73,7 @@ impl fmt::Display for Condition {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Condition::None => write!(formatter, "no condition is set"),
+            Condition::IfNotDeleted => write!(formatter, "the version must not have been deleted"),
             Condition::IfAbsent => write!(formatter, "if_absent is true"),
             Condition::IfVersion(version) => write!(formatter, "if_version is {version}"),
             Condition::IfRevision { revision, version: None } => {
@@ -89,7 +93,7 @@ impl fmt::Display for Condition {
 impl Condition {
     pub(crate) fn validate(self) -> Result<(), Error> {
         match self {
-            Condition::None | Condition::IfAbsent => Ok(()),
+            Condition::None | Condition::IfAbsent | Condition::IfNotDeleted => Ok(()),
             Condition::IfVersion(version) => validate_integer("if_version", version),
             Condition::IfRevision { revision, version } => {
                 validate_integer("if_version", version.unwrap_or(0))?;
@@ -113,7 +117,7 @@ pub fn check_write_version(
     let subject = match condition {
         Condition::IfRevision { .. } if version_6::has_mutation(mutation) => "if_revision",
         Condition::IfLatestVersion(_) => "if_latest_version",
-        Condition::IfUnchanged { .. } => {
+        Condition::IfUnchanged { .. } | Condition::IfNotDeleted => {
             return Feature::SafeRestores.check_enabled(cluster_version, "a restore's condition");
         }
         _ if version_6::has_mutation(mutation) => return Ok(()),

@@ -57,6 +57,8 @@ impl HotPath for ShardRequest {
         use {KeyQuery::*, ScanKind::*};
         match self {
             Self::Get { .. } | Self::GetOutcome { .. } | Self::AcknowledgeGarbage { .. } => true,
+            // A restore sends one for each record, and only from cluster version 8 on.
+            Self::Write(write) if write.condition == Condition::IfNotDeleted => has_mutation(&write.mutation),
             Self::Write(write) => has_condition(&write.condition) && has_mutation(&write.mutation),
             Self::Scan(scan) => {
                 matches!(scan.kind, Objects | Versions { .. } | Uploads | Garbage { .. } | RemainingRows)

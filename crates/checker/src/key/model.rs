@@ -73,7 +73,8 @@ impl Predicate {
                 Condition::None
                 | Condition::IfRevision { .. }
                 | Condition::IfLatestVersion(_)
-                | Condition::IfUnchanged { .. },
+                | Condition::IfUnchanged { .. }
+                | Condition::IfNotDeleted,
                 _,
             ) => None,
             (Condition::IfAbsent, true) => Some(Predicate::Absent),

@@ -44,7 +44,8 @@ impl UnknownWrites {
                 Condition::None
                 | Condition::IfRevision { .. }
                 | Condition::IfLatestVersion(_)
-                | Condition::IfUnchanged { .. } => {
+                | Condition::IfUnchanged { .. }
+                | Condition::IfNotDeleted => {
                     writes.unconditional.add_write(is_put, start);
                     true
                 }

@@ -332,7 +332,9 @@ impl KeyState {
                     && version.is_none_or(|version| current == Some(version))
             }
             Condition::IfLatestVersion(version) => self.versions.keys().next_back() == Some(&version),
-            Condition::IfUnchanged { .. } => unreachable!("no checked workload restores in the source"),
+            Condition::IfUnchanged { .. } | Condition::IfNotDeleted => {
+                unreachable!("no checked workload restores a backup")
+            }
         }
     }
 

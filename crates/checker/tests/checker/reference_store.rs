@@ -119,7 +119,10 @@ impl ReferenceStore {
 pub fn evaluate_condition(condition: Condition, present_version: Option<u64>) -> bool {
     match condition {
         Condition::None => true,
-        Condition::IfRevision { .. } | Condition::IfLatestVersion(_) | Condition::IfUnchanged { .. } => {
+        Condition::IfRevision { .. }
+        | Condition::IfLatestVersion(_)
+        | Condition::IfUnchanged { .. }
+        | Condition::IfNotDeleted => {
             unreachable!("the test does not generate it")
         }
         Condition::IfAbsent => present_version.is_none(),

@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::mpsc;
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
-    BucketInfo, ClusterId, Error, ErrorCode, Feature, ListObjects, ListVersions, ObjectVersion, Partition,
-    Timestamp, VersionPage,
+    BucketInfo, ClusterId, Error, ErrorCode, Feature, ListObjects, ListVersions, MAX_PARTITION_COUNT,
+    ObjectVersion, Partition, Timestamp, VersionPage,
 };
 use zonemeta_storage::OsFileSystem;
 
@@ -21,8 +21,9 @@ use super::format::{
     PREVIOUS_FORMAT_VERSION, encode_creation_token,
 };
 use super::hold::ExportHold;
+use super::outcomes::fetch_latest_request_time;
 use super::progress::Progress;
-use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient, read_wall_clock};
+use super::{DEFAULT_TIMEOUT, RETRY_DELAY, get_error_code, is_transient, read_wall_clock, repeat_request};
 use crate::catalog::list_buckets;
 use crate::holds::parse_hold_duration;
 use crate::output::{OutputError, format_json, print_notice};
@@ -115,6 +116,7 @@ pub async fn export_objects(session: &Session, mut arguments: ExportArguments) -
         progress,
         object_count: start.object_count,
         format_version: header.format_version,
+        latest_request_time: None,
     }
     .finish_export(buckets, &header, start, hold)
     .await;
@@ -302,6 +304,7 @@ pub(super) struct Exporter {
     pub progress: Progress,
     pub object_count: u64,
     pub format_version: u32,
+    latest_request_time: Option<Timestamp>,
 }
 
 impl Exporter {
@@ -313,7 +316,14 @@ impl Exporter {
         start: ResumePoint,
         hold: Option<ExportHold>,
     ) -> Result<(u64, Option<Timestamp>)> {
-        let export = self.export_buckets(buckets, header, start);
+        let export = async {
+            self.export_buckets(buckets, header, start).await?;
+            if header.format_version > HOLD_FORMAT_VERSION {
+                self.read_latest_request_time(header).await
+            } else {
+                Ok(())
+            }
+        };
         let restorable_until = match hold {
             None => export.await.map(|()| None)?,
             Some(hold) => {
@@ -324,8 +334,30 @@ impl Exporter {
                 Some(hold.finish_hold().await?)
             }
         };
-        self.sender.send(vec![Line::End { object_count: self.object_count, restorable_until }]).await?;
-        Ok((self.object_count, restorable_until))
+        let (object_count, latest_request_time) = (self.object_count, self.latest_request_time);
+        self.sender.send(vec![Line::End { object_count, restorable_until, latest_request_time }]).await?;
+        Ok((object_count, restorable_until))
+    }
+
+    /// Asks only the shards that the export has needed.
+    async fn read_latest_request_time(&mut self, header: &Header) -> Result<()> {
+        let mut partitions = Vec::from_iter(header.partition.clone());
+        let names = header
+            .buckets
+            .iter()
+            .map(|name| Some(&name[..]))
+            .chain(header.buckets.is_empty().then_some(None));
+        for name in names.filter(|_| header.partition.is_none()) {
+            let list_partitions =
+                async || self.client.list_partitions(name, MAX_PARTITION_COUNT as u64).await;
+            match repeat_request(self.timeout, list_partitions).await {
+                Err(error) if get_error_code(&error) == Some(ErrorCode::NoSuchBucket) => {}
+                result => partitions.extend(result?),
+            }
+        }
+        self.latest_request_time =
+            Some(fetch_latest_request_time(&self.client, self.timeout, &partitions).await?);
+        Ok(())
     }
 
     async fn export_buckets(

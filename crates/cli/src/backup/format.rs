@@ -31,6 +31,9 @@ pub enum Line {
         /// Supersedes [`HoldRecord::restorable_until`].
         #[serde(skip_serializing_if = "Option::is_none")]
         restorable_until: Option<Timestamp>,
+        /// That of the latest request ID that the source had executed. From format 4 on.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        latest_request_time: Option<Timestamp>,
     },
 }
 

@@ -17,13 +17,14 @@ use zonemeta_protocol::{
     Output, Timestamp, WriteTarget,
 };
 
-use super::floors::{ImportFloors, SourceArguments};
+use super::floors::{ImportFloors, Source, SourceArguments};
 use super::format::{Bucket, Header, Line, LineReader, Object, encode_creation_token};
 use super::outcomes::RequestExpiry;
 use super::progress::Progress;
 use super::range::{RangeArguments, RangeFilter};
 use super::restorability::{HoldChecker, read_final_time};
 use super::retention::extend_retention;
+use super::retirement::record_source;
 use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient, repeat_request};
 use crate::catalog::{fetch_bucket, fetch_entry};
 use crate::output::{print_json, print_line, print_notice};
@@ -93,6 +94,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         hold_checker: HoldChecker { session: session.clone(), arguments: arguments.source.clone() },
         checked_header: None,
         final_time,
+        latest_request_time: Timestamp::default(),
         creation_tokens: HashMap::new(),
         skipped_buckets: HashMap::new(),
         newest_marker: None,
@@ -116,8 +118,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         let result =
             importer.import_lines(LineReader::new(BufReader::with_capacity(1 << 20, input)), &arguments);
         let result = importer.wait_for_window(0, 0).and(result);
-        let result =
-            result.and_then(|()| if is_stream { importer.expire_streamed_requests() } else { Ok(()) });
+        let result = result.and_then(|()| importer.expire_later_requests(is_stream));
         (importer, result)
     })
     .await?;
@@ -191,6 +192,8 @@ struct Importer {
     checked_header: Option<Header>,
     /// The `restorable_until` of the `end` line.
     final_time: Option<Timestamp>,
+    /// That of the `end` line, once it is read.
+    latest_request_time: Timestamp,
     /// Without a `filter`, the bucket that each name had at its `bucket` line, or else at its first object.
     creation_tokens: HashMap<String, u64>,
     /// Each `bucket` line before `--start-line`. The name may have another bucket by now.
@@ -234,6 +237,7 @@ impl Importer {
                 self.floors.record_header(header.source.as_ref())?;
                 self.is_partition = header.partition.is_some();
                 self.has_header = true;
+                header.source.iter().try_for_each(|source| self.record_foreign_source(source, arguments))?;
             }
             if let Line::Bucket(bucket) = &line
                 && previous_bucket
@@ -290,6 +294,20 @@ impl Importer {
         Ok(())
     }
 
+    fn record_foreign_source(&self, source: &Source, arguments: &ImportArguments) -> Result<()> {
+        let session = &self.hold_checker.session;
+        Handle::current().block_on(repeat_request(self.options.timeout, async || {
+            if source.cluster_id != session.fetch_cluster_id().await? {
+                record_source(session, &source.apply_arguments(&arguments.source)?).await?;
+                print_notice(
+                    "Run `zonemeta admin holds retire-source` before a collector deletes imported bytes. The source's \
+                     backups and exports name them too.",
+                );
+            }
+            anyhow::Ok(())
+        }))
+    }
+
     /// Below cluster version 8, a node of an earlier release can lead a shard, now or after a rollback. It would answer
     /// `not_committed` for the request IDs of a bucket that is not in the catalog.
     fn check_cluster_version(&self, line: &Bucket) -> Result<()> {
@@ -332,11 +350,36 @@ impl Importer {
         Handle::current().block_on(expiry.expire_requests(&self.client, self.options.timeout, layout))
     }
 
-    /// The export behind a pipe can have read writes from after the start of the import.
-    fn expire_streamed_requests(&self) -> Result<()> {
-        let expiry =
-            Handle::current().block_on(RequestExpiry::fetch(&self.client, self.options.timeout, None))?;
-        self.foreign_layouts.values().try_for_each(|&layout| self.expire_requests(expiry, layout))
+    /// The source can have request IDs from after the start of the import: a caller's clock was ahead, or the export is behind
+    /// a pipe.
+    fn expire_later_requests(&self, is_stream: bool) -> Result<()> {
+        let time = self.latest_request_time;
+        if !is_stream && self.request_expiry.is_none_or(|expiry| time < expiry.time) {
+            return Ok(());
+        }
+        let mut layouts = Vec::from_iter(self.foreign_layouts.values().copied());
+        for line in self
+            .skipped_buckets
+            .values()
+            .filter(|line| !self.creation_tokens.contains_key(&line.name) && self.filter.is_none())
+        {
+            let entry =
+                Handle::current().block_on(fetch_entry(&self.client, self.options, line.name.clone()))?;
+            let foreign =
+                entry.current.filter(|bucket| line.creation_token != Some(encode_creation_token(bucket)));
+            layouts.extend(foreign.map(|bucket| bucket.layout));
+        }
+        if layouts.is_empty() {
+            return Ok(());
+        }
+        let max_time = (!is_stream).then_some(Timestamp(time.0 + 1));
+        let expiry = Handle::current().block_on(RequestExpiry::fetch_after(
+            &self.client,
+            self.options.timeout,
+            time,
+            max_time,
+        ))?;
+        layouts.into_iter().try_for_each(|layout| self.expire_requests(expiry, layout))
     }
 
     /// Changes no bucket that has replaced the one with the earlier lines.
@@ -369,7 +412,10 @@ impl Importer {
                 Handle::current().block_on(self.hold_checker.check_export(header, self.final_time))?;
                 self.checked_header = Some(header.clone());
             }
-            Line::End { restorable_until, .. } => self.final_time = *restorable_until,
+            Line::End { restorable_until, latest_request_time, .. } => {
+                (self.final_time, self.latest_request_time) =
+                    (*restorable_until, latest_request_time.unwrap_or_default());
+            }
             _ => {}
         }
         Ok(())

@@ -11,7 +11,6 @@ use super::floors::{Source, SourceArguments};
 use super::format::{Header, HoldRecord, Line};
 use super::location::Identity;
 use super::read_wall_clock;
-use super::restore::RESTORE_HOLD_PREFIX;
 use super::retirement::RETIREMENT_HOLD_ID;
 use crate::session::Session;
 
@@ -35,15 +34,6 @@ pub fn find_recovery_hold(holds: &[GarbageHold], hold_id: u64) -> Option<&Garbag
     holds.iter().find(|hold| hold.hold_id > hold_id && hold.hold_id.is_multiple_of(1 << ERA_SHIFT))
 }
 
-/// Yields the holds of this cluster's restores of a backup that `admin holds retire-source` has released.
-pub fn iter_released_restore_holds<'a>(
-    holds: &'a [GarbageHold],
-    backup_id: &str,
-) -> impl Iterator<Item = &'a GarbageHold> + use<'a> {
-    let prefix = format!("{RESTORE_HOLD_PREFIX}{backup_id}:");
-    holds.iter().filter(move |hold| hold.state == HoldState::Released && hold.name.starts_with(&prefix))
-}
-
 pub struct HoldChecker {
     pub session: Session,
     pub arguments: SourceArguments,
@@ -58,7 +48,7 @@ impl HoldChecker {
                 let restorable_until = final_time.unwrap_or(record.restorable_until);
                 let note = if final_time.is_some() { "" } else { " according to its header" };
                 let record = HoldRecord { restorable_until, ..record.clone() };
-                self.find_problem(None, header.source.as_ref(), &record, note).await?
+                self.find_problem("the export", header.source.as_ref(), &record, note).await?
             }
         };
         report_problem(problem)
@@ -66,20 +56,16 @@ impl HoldChecker {
 
     /// Fails unless the hold of `record` still keeps the bytes of a backup.
     pub async fn check_backup(&self, identity: &Identity, record: &HoldRecord) -> Result<()> {
-        report_problem(
-            self.find_problem(Some(&identity.backup_id), Some(&identity.source), record, "").await?,
-        )
+        report_problem(self.find_problem("the backup", Some(&identity.source), record, "").await?)
     }
 
-    /// An export has no `backup_id`.
     async fn find_problem(
         &self,
-        backup_id: Option<&str>,
+        subject: &str,
         source: Option<&Source>,
         record: &HoldRecord,
         time_note: &str,
     ) -> Result<Option<String>> {
-        let subject = if backup_id.is_some() { "the backup" } else { "the export" };
         let (client, hold_id) = (&self.session.client, record.hold_id);
         let (mut cluster_time, mut holds) = (Timestamp(0), Vec::new());
         if Feature::GarbageHolds.is_enabled(client.get_placement(None).await?.cluster_version) {
@@ -91,23 +77,14 @@ impl HoldChecker {
         let mut released_id = own_hold.filter(|hold| hold.state == HoldState::Released).map(|_| hold_id);
         if let Some(source) = source {
             let inventories = source.load_inventories(&self.session, &self.arguments)?;
-            // If this cluster has retired the source after a restore of this backup, its hold names the affected buckets.
-            let is_successor =
-                backup_id.is_some_and(|id| iter_released_restore_holds(&holds, id).next().is_some());
-            if !is_successor
-                && inventories
-                    .iter()
-                    .any(|inventory| inventory.released_hold_ids.contains(&RETIREMENT_HOLD_ID))
-            {
+            if inventories.iter().any(|inventory| inventory.released_hold_ids.contains(&RETIREMENT_HOLD_ID)) {
                 return Ok(Some(format!(
-                    "`admin holds retire-source` in a restored cluster has retired {subject}'s source"
+                    "a restored cluster lists garbage since `admin holds retire-source` has retired {subject}'s source"
                 )));
             }
             // A recovery of the controller can have lost the release of a hold that it lists.
             let find_release = |inventory: &Inventory| {
-                inventory
-                    .find_released_hold(hold_id)
-                    .filter(|&id| id == hold_id || own_hold.is_none() && id != RETIREMENT_HOLD_ID)
+                inventory.find_released_hold(hold_id).filter(|&id| id == hold_id || own_hold.is_none())
             };
             released_id = released_id.or(inventories.iter().find_map(find_release));
             if let Some(recovery_hold) = find_recovery_hold(&holds, hold_id)

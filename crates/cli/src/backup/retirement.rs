@@ -15,13 +15,33 @@ use crate::session::Session;
 
 /// Has the form of the last possible `recovery` hold, whose release counts as that of all earlier holds.
 pub const RETIREMENT_HOLD_ID: u64 = (1 << 53) - (1 << ERA_SHIFT);
+const LIST_EXTENSION: &str = "sources.jsonl";
 
 /// Returns the file with one [`Source`] per line, or `None` if the session has no inventory of its cluster. It is separate
 /// from the inventory, because earlier releases refuse an unknown field there.
 async fn find_list_path(session: &Session) -> Result<Option<PathBuf>> {
     let path = &session.inventory_path;
     let is_own = is_inventory_of(path, session.fetch_cluster_id().await?);
-    Ok(is_own.then(|| path.with_extension("sources.jsonl")))
+    Ok(is_own.then(|| path.with_extension(LIST_EXTENSION)))
+}
+
+/// Returns `sources`, and every cluster that one of them was restored from in turn. The records of all name the same bytes.
+fn add_indirect_sources(mut sources: Vec<Source>) -> Result<Vec<Source>> {
+    let mut index = 0;
+    while let Some(source) = sources.get(index) {
+        let path = find_inventory_path(source).map(|path| path.with_extension(LIST_EXTENSION));
+        for earlier in path.as_deref().map(read_sources).transpose()?.unwrap_or_default() {
+            if !sources.contains(&earlier) {
+                sources.push(earlier);
+            }
+        }
+        index += 1;
+    }
+    Ok(sources)
+}
+
+fn find_inventory_path(source: &Source) -> Option<&Path> {
+    source.inventory.as_deref().map(Path::new).filter(|path| is_inventory_of(path, source.cluster_id))
 }
 
 fn is_inventory_of(path: &Path, cluster_id: ClusterId) -> bool {
@@ -37,11 +57,15 @@ fn read_sources(path: &Path) -> Result<Vec<Source>> {
     Ok(text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect())
 }
 
-/// Lets [`record_retirement`] find the inventory of `source`.
+/// Lets [`record_retirement`] find the inventories of `source` and of its own sources.
 pub async fn record_source(session: &Session, source: &Source) -> Result<()> {
     let Some(path) = find_list_path(session).await? else { return Ok(()) };
-    let append_line = || {
-        if !read_sources(&path)?.contains(source) {
+    let append_lines = || {
+        let listed_sources = read_sources(&path)?;
+        for source in add_indirect_sources(vec![source.clone()])?
+            .iter()
+            .filter(|source| !listed_sources.contains(source))
+        {
             let mut file = fs::File::options().append(true).create(true).open(&path)?;
             file.write_all(format!("\n{}\n", serde_json::to_string(source)?).as_bytes())?;
             file.sync_all()?;
@@ -49,7 +73,7 @@ pub async fn record_source(session: &Session, source: &Source) -> Result<()> {
         anyhow::Ok(())
     };
     // A read-only directory must not prevent a restore. `record_retirement` reports the consequence.
-    if let Err(error) = append_line() {
+    if let Err(error) = append_lines() {
         print_notice(format_args!("Cannot record the source's inventory in {path:?}: {error:#}"));
     }
     Ok(())
@@ -57,15 +81,13 @@ pub async fn record_source(session: &Session, source: &Source) -> Result<()> {
 
 /// Call before the release of the restores' holds. An inventory that is lost or read-only is reported, and blocks nothing.
 pub async fn record_retirement(session: &Session) -> Result<()> {
-    let sources =
+    let mut sources =
         find_list_path(session).await?.as_deref().map(read_sources).transpose()?.unwrap_or_default();
+    // This cluster can be the source of its source.
+    let cluster_id = session.fetch_cluster_id().await?;
+    sources.retain(|source| source.cluster_id != cluster_id);
     let update_inventory = |source: &Source| {
-        let path = source
-            .inventory
-            .as_deref()
-            .map(Path::new)
-            .filter(|path| is_inventory_of(path, source.cluster_id));
-        LockedInventory::open(path.context("the file is missing")?)?.update(|next| {
+        LockedInventory::open(find_inventory_path(source).context("the file is missing")?)?.update(|next| {
             next.released_hold_ids.insert(RETIREMENT_HOLD_ID);
             Ok(())
         })
@@ -78,6 +100,8 @@ pub async fn record_retirement(session: &Session) -> Result<()> {
                 source.cluster_id
             ));
             is_recorded = false;
+        } else {
+            print_notice(format_args!("The inventory of cluster {} lists it as retired.", source.cluster_id));
         }
     }
     if !is_recorded {

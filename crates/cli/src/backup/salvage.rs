@@ -102,7 +102,8 @@ fn write_export(source: &mut SalvageSource, writer: &mut impl Write) -> Result<u
         object_count += 1;
         write_line(Line::Object(Object::new(bucket.name.clone(), version, FORMAT_VERSION)))
     })?;
-    write_line(Line::End { object_count, restorable_until: None }).map(|()| object_count)
+    write_line(Line::End { object_count, restorable_until: None, latest_request_time: None })
+        .map(|()| object_count)
 }
 
 /// Returns the line of each bucket that has a row. The node's catalog may be older than the rows, so it reads them all.

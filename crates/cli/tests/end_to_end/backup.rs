@@ -595,5 +595,7 @@ fn refuse_to_resume_a_running_export_or_that_of_another_cluster() {
     run_line(&source, &resume).expect_failure(1, "another export is still writing it");
     assert_eq!(fs::read_to_string(&path).unwrap(), partial);
     file.unlock().unwrap();
-    assert_eq!(export_file(&source, &path, "--resume"), exported);
+    // Only the time of the `end` line differs.
+    let remove_time = |text: &str| text.rsplit_once("latest_request_time").unwrap().0.to_owned();
+    assert_eq!(remove_time(&export_file(&source, &path, "--resume")), remove_time(&exported));
 }

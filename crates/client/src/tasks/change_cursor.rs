@@ -27,6 +27,8 @@ pub(super) struct RangeProgress {
     pub passed_id: BucketId,
     /// The recreated bucket at whose change the range has stopped.
     pub blocking_id: Option<BucketId>,
+    /// See [`zonemeta_protocol::ChangePage::backlog_end`]. `None` if it is unknown.
+    pub backlog_end: Option<CommitStamp>,
 }
 
 /// The lowest stamp to return, then each range's start, stamp, era and `is_finished`. Users store the encoding, so its layout
@@ -131,6 +133,12 @@ impl ChangeCursor {
         {
             self.ranges.insert(remainder.start, self.ranges[start]);
         }
+    }
+
+    pub fn compute_backlog_end(&self) -> Timestamp {
+        let convert_end =
+            |range: &RangeProgress| range.backlog_end.map_or(Timestamp(u64::MAX), CommitStamp::to_time);
+        self.ranges.values().map(convert_end).max().unwrap_or_default()
     }
 
     pub fn compute_resolved_time(&self) -> Timestamp {

@@ -10,7 +10,7 @@ use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
     Change, ChangeGap, ChangeLogPage, ChangeLogReply, ChangeLogRequest, ChangePage, CommitStamp, Error,
     ErrorCode, MAX_CHANGE_PAGE_BYTES, Output, Partition, Position, ReadChanges, Reply, ShardRequest,
-    iter_logged_changes,
+    Timestamp, iter_logged_changes,
 };
 
 use super::change_cursor::{ChangeCursor, RangeProgress};
@@ -84,6 +84,7 @@ struct PageReader {
     /// The sort moves no change across this index, because a recreated bucket's follow its predecessor's there.
     sorted_count: usize,
     decoded_bytes: usize,
+    latest_request_time: Timestamp,
     order: RecreationOrder,
     received_pages: Vec<ReceivedPage>,
     /// Whether a range has stopped at a selected change, and not only at the limit of a shard's scan.
@@ -108,6 +109,7 @@ impl PageReader {
             changes: Vec::new(),
             sorted_count: 0,
             decoded_bytes: 0,
+            latest_request_time: Timestamp::default(),
             order: RecreationOrder::default(),
             received_pages: Vec::new(),
             has_next_change: false,
@@ -205,6 +207,8 @@ impl PageReader {
         self.cursor.split_range(&start, &page.range_end);
         let ChangeLogPage { end: stamp, era, is_finished, is_caught_up: is_polled, .. } = page;
         let RangeProgress { stamp: previous_stamp, mut passed_id, .. } = self.cursor.ranges[&start];
+        let backlog_end = if is_polled { Some(CommitStamp::default()) } else { page.applied_end };
+        self.latest_request_time = self.latest_request_time.max(page.latest_request_time);
         self.has_next_change |= !is_polled && stamp <= previous_stamp.max(self.cursor.start);
         let progress =
             RangeProgress { stamp, era: Some(era), is_finished, is_polled, ..RangeProgress::default() };
@@ -227,7 +231,7 @@ impl PageReader {
         if is_polled {
             passed_id = passed_id.max(self.order.known_id);
         }
-        self.cursor.ranges.insert(start, RangeProgress { passed_id, ..progress });
+        self.cursor.ranges.insert(start, RangeProgress { passed_id, backlog_end, ..progress });
     }
 
     fn finish_round(&mut self, context: &mut Context) -> Step {
@@ -285,6 +289,8 @@ impl PageReader {
             changes: std::mem::take(&mut self.changes),
             cursor: self.cursor.encode()?,
             resolved_time: self.cursor.compute_resolved_time(),
+            backlog_end: self.request.hold_id.map(|_| self.cursor.compute_backlog_end()).unwrap_or_default(),
+            latest_request_time: self.latest_request_time,
         })))
     }
 

@@ -74,6 +74,7 @@ fn describe_failed_condition(condition: Condition, mutation: &Mutation, key: &st
         Condition::IfAbsent => return format!("if_absent is set, but key {key:?} exists"),
         Condition::None | Condition::IfVersion(_) => "is absent or has another version",
         Condition::IfRevision { .. } | Condition::IfUnchanged { .. } => "is absent or has another revision",
+        Condition::IfNotDeleted => "may have lost it",
         Condition::IfLatestVersion(_) => "has no version or another latest one",
     };
     let message = format!("{condition}, but key {key:?} {state}");

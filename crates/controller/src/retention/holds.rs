@@ -215,7 +215,7 @@ impl ControlMachine {
             && stored.hold.state != HoldState::Released
         {
             if !is_recorded
-                && (matches!(stored.kind, HoldKind::Backup | HoldKind::Export)
+                && (matches!(stored.kind, HoldKind::Backup | HoldKind::Export | HoldKind::Restore)
                     || stored.hold.state == HoldState::Recovery)
             {
                 return HoldResponse::Conflict(format!(

@@ -90,7 +90,7 @@ pub struct ChangeBody {
 }
 
 impl From<ChangePage> for ChangePageBody {
-    fn from(ChangePage { changes, cursor, resolved_time }: ChangePage) -> ChangePageBody {
+    fn from(ChangePage { changes, cursor, resolved_time, .. }: ChangePage) -> ChangePageBody {
         ChangePageBody { changes: changes.into_iter().map(ChangeBody::from).collect(), cursor, resolved_time }
     }
 }

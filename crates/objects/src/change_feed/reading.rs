@@ -117,6 +117,8 @@ impl ObjectMachine {
             page.is_finished = request.bucket_id.is_some_and(|bucket_id| self.is_deletion_applied(bucket_id));
             expiry_stamp = match request.hold_id {
                 Some(hold_id) => {
+                    (page.applied_end, page.latest_request_time) =
+                        (Some(page.end), self.get_latest_request_time(context));
                     self.apply_backup_hold(context, hold_id, &mut request).map(|()| CommitStamp::default())?
                 }
                 None => self.apply_feed_settings(&mut request)?,

@@ -150,6 +150,7 @@ impl ObjectMachine {
             }
         };
         let write = KeyWrite {
+            keeps_deletes: false,
             hold_id: None,
             condition: Condition::None,
             mutation,

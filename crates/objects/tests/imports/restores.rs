@@ -5,6 +5,7 @@ use rand::{RngExt, SeedableRng};
 use zonemeta_objects::rows::{RECORD_FAMILY, VERSION_FAMILY};
 use zonemeta_protocol::*;
 
+use crate::bucket::{self, RESTORED_FLOOR};
 use crate::common::*;
 
 const NOT_IMPORTED: WriteOutcome = WriteOutcome::Failed(WriteFailure::NotImported);
@@ -91,4 +92,43 @@ fn match_sequential_imports_in_any_order_of_reads_and_commits() {
             assert_eq!(shard.list_rows(family), reference.list_rows(family), "seed {seed}");
         }
     }
+}
+
+fn restore_unless_deleted(shard: &mut Shard, key: &str, is_versioned: bool) -> Answer {
+    let import = ImportedVersion { restore_deleted: true, ..bucket::build_import(5, 5, 1, &[1]) };
+    let write =
+        build_write(key, shard.generate_uuid(), Condition::IfNotDeleted, Mutation::Import(import.into()));
+    shard.execute_request(set_bucket_properties(write, RESTORED_FLOOR, is_versioned))
+}
+
+#[test]
+fn undo_no_delete_in_a_repeated_restore() {
+    for (is_versioned, delete) in [(false, Mutation::Delete), (true, Mutation::DeleteVersion { version: 5 })]
+    {
+        let mut shard = Shard::new();
+        assert_eq!(get_version(restore_unless_deleted(&mut shard, "key", is_versioned)), 5);
+        let write = build_write("key", shard.generate_uuid(), Condition::None, delete);
+        get_version(shard.execute_request(set_bucket_properties(write, RESTORED_FLOOR, is_versioned)));
+        shard.change_leader();
+        let skipped = build_answer(WriteOutcome::Failed(WriteFailure::NotImported));
+        assert_eq!(restore_unless_deleted(&mut shard, "key", is_versioned), skipped);
+        assert_eq!(get_version(restore_unless_deleted(&mut shard, "other", is_versioned)), 5);
+    }
+}
+
+#[test]
+fn refuse_a_repeated_restore_once_the_tombstones_are_discarded() {
+    let mut shard = Shard::new();
+    let is_in_stripe = |key: &String| LAYOUT.locate_key(key).0[..2] == LAYOUT.locate_key("key").0[..2];
+    for key in (0..).map(|index| format!("{index:01000}")).filter(is_in_stripe).take(300) {
+        let delete = build_delete(&key, shard.generate_uuid());
+        get_version(shard.execute_request(delete));
+    }
+    let delete = build_delete("key", shard.generate_uuid());
+    get_version(shard.execute_request(delete));
+    shard.run_ticks(1);
+    shard.advance_time(2 * RETENTION_MS);
+    shard.run_ticks(3);
+    let refused = build_answer(WriteOutcome::Failed(WriteFailure::MayBeCollected));
+    assert_eq!(restore_unless_deleted(&mut shard, "key", false), refused);
 }

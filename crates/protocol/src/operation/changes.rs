@@ -107,4 +107,11 @@ pub struct ChangePage {
     pub cursor: String,
     /// This page and the earlier ones hold every change of the partition with a `committed_at` up to this time.
     pub resolved_time: Timestamp,
+    /// For a backup: once `resolved_time` reaches this, every write that was acknowledged before the call has been returned.
+    /// A shard's commit clock can be ahead, so no other clock shows that. `u64::MAX` if it is unknown.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub backlog_end: Timestamp,
+    /// For a backup: the highest [`crate::BulkPage::latest_request_time`] of the shards that have answered.
+    #[serde(default, with = "crate::codec::tagged_only")]
+    pub latest_request_time: Timestamp,
 }

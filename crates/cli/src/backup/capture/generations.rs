@@ -1,16 +1,18 @@
 //! Starts generations. Any process may, and the first plan of a number wins.
 
+use std::time::Instant;
+
 use anyhow::Result;
 use zonemeta_backup::{Backup, Generation, Plan};
 use zonemeta_client::Options;
 use zonemeta_protocol::{
-    CreateGarbageHold, ErrorCode, GarbageHold, HoldKind, MAX_PARTITION_COUNT, Timestamp,
+    CreateGarbageHold, Error, ErrorCode, GarbageHold, HoldKind, MAX_PARTITION_COUNT, Timestamp,
 };
 
-use super::BackupJob;
+use super::{BackupJob, RESTART_DELAY};
 use crate::backup::floors::fetch_export_floor;
 use crate::backup::hold::request_hold;
-use crate::backup::repeat_request;
+use crate::backup::{get_error_code, repeat_request};
 use crate::output::print_notice;
 
 pub(super) const DEFAULT_HOLD_S: u64 = 86_400;
@@ -40,6 +42,12 @@ impl BackupJob {
             let (mut previous_end, mut previous_hold_id) = (None, None);
             if let Some(latest) = latest.filter(|_| !is_broken) {
                 let needs_all_shares = is_replaced(latest) || self.is_scan_due(&latest.plan, now);
+                if needs_all_shares
+                    && !self.reads_all_shares()
+                    && self.wait_for_plan(latest.number + 1).await?
+                {
+                    continue;
+                }
                 let backup =
                     if needs_all_shares { self.location.read_backup().await? } else { Backup::default() };
                 let Some(latest) = backup
@@ -64,12 +72,38 @@ impl BackupJob {
                 own_backup.generations.iter().map(|generation| generation.plan.hold_duration_s);
             let duration_s = self.arguments.hold.or(durations.rfind(|&duration_s| duration_s > 0));
             let number = latest.map_or(1, |latest| latest.number + 1);
-            let plan = self.build_plan(number, duration_s.unwrap_or(DEFAULT_HOLD_S)).await?;
+            let plan = match self.build_plan(number, duration_s.unwrap_or(DEFAULT_HOLD_S)).await {
+                // The request is valid, so the cluster has reached its limit on holds. The current one needs its renewals.
+                Err(error) if get_error_code(&error) == Some(ErrorCode::InvalidArgument) => {
+                    if previous_end.is_none() || latest.is_some_and(is_replaced) {
+                        return Err(Error::new(ErrorCode::RetryLater, error.to_string()).into());
+                    }
+                    print_notice(format_args!(
+                        "warning: continuing the current scan's changes, because {error}"
+                    ));
+                    tokio::time::sleep(RESTART_DELAY).await;
+                    self.has_started.set(true);
+                    return Ok(own_backup);
+                }
+                result => result?,
+            };
             let plan = Plan { previous_end, previous_hold_id, ..plan };
             // The next iteration checks what exists, because another process can have created this plan or a later one.
             self.location.create_plan(number, plan, &self.identity).await?;
             self.has_started.set(true);
         }
+    }
+
+    /// Returns whether a process that has started together with this one creates the plan `number` in time.
+    async fn wait_for_plan(&self, number: u64) -> Result<bool> {
+        let deadline = Instant::now() + self.timeout / 4;
+        while Instant::now() < deadline {
+            if self.location.has_plan(number).await? {
+                return Ok(true);
+            }
+            tokio::time::sleep(RESTART_DELAY).await;
+        }
+        Ok(false)
     }
 
     /// Of concurrent jobs, the one with the longest `--hold` prevails.

@@ -28,6 +28,8 @@ use crate::session::Session;
 
 /// The delay before `--follow` continues after a failure.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// The shares of other processes that every process may read. Beyond them, requests would grow with the square of the processes.
+const MAX_FOREIGN_SHARE_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 pub struct BackupArguments {
@@ -107,6 +109,14 @@ impl BackupJob {
         self.arguments.processes.process_index == 0
     }
 
+    /// Whether this process reads every manifest at its start and its end, whatever the others do.
+    fn reads_all_shares(&self) -> bool {
+        let ProcessArguments { process_index, process_count, .. } = self.arguments.processes;
+        process_count <= MAX_FOREIGN_SHARE_COUNT
+            || self.is_coordinator()
+            || process_index + 1 == process_count
+    }
+
     /// Returns the stored generation that it has finished.
     async fn write_generations(&self) -> Result<Backup> {
         // The latest generation that cannot be continued.
@@ -118,8 +128,8 @@ impl BackupJob {
                 anyhow::Ok((number, self.write_generation(backup).await?))
             };
             let error = match result.await {
-                Ok((number, Ending::Finished)) => {
-                    let backup = self.validate_generation(number).await?;
+                Ok((number, ending @ (Ending::Finished | Ending::OwnSharesFinished))) => {
+                    let backup = self.validate_generation(number, matches!(ending, Ending::Finished)).await?;
                     // A restore prefers a later scan, so that scan must start after every time in `backup`.
                     if self.location.has_plan(number + 1).await? {
                         continue;

@@ -90,15 +90,24 @@ impl<'a> ShareWriter<'a> {
         Ok(())
     }
 
-    /// Appends one file with the changes up to about `now`. Returns false if that had no room for all.
+    /// Makes [`ShareWriter::has_backlog`] refer to the writes that are acknowledged by now.
+    pub fn reset_backlog(&self) {
+        self.manifest.borrow_mut().feeds.iter_mut().for_each(|feed| feed.backlog_end = None);
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.manifest.borrow().feeds.iter().any(FeedProgress::has_backlog)
+    }
+
+    /// Appends one file with the backlog, and the changes up to about `now`. Returns false if that had no room for all.
     pub async fn append_changes(&self, now: Timestamp) -> Result<bool> {
         let (feeds, previous_time) = {
             let manifest = self.manifest.borrow();
             (manifest.feeds.clone(), manifest.find_resolved_time().unwrap_or_default())
         };
-        let (size_bytes, started_at) = (Cell::new(0), Instant::now());
+        let (size_bytes, latest_time, started_at) = (Cell::new(0), Cell::default(), Instant::now());
         let reads = stream::iter(feeds.into_iter().enumerate())
-            .map(|(index, feed)| self.read_changes(index, feed, now, &size_bytes));
+            .map(|(index, feed)| self.read_changes(index, feed, now, &size_bytes, &latest_time));
         let (feeds, blocks): (Vec<_>, Vec<_>) =
             reads.buffered(CONCURRENT_FEED_COUNT).try_collect::<Vec<_>>().await?.into_iter().unzip();
         let mut blocks: ChangeBlocks = (0..).zip(blocks).filter(|(_, entries)| !entries.is_empty()).collect();
@@ -119,7 +128,9 @@ impl<'a> ShareWriter<'a> {
             manifest.change_files.extend(file);
             manifest.feeds = feeds;
             let real_time = read_wall_clock().max(Timestamp(now.0 + started_at.elapsed().as_millis() as u64));
-            if let Some(time) = resolved_time.filter(|time| time.0 > real_time.0 + MAX_CLOCK_LEAD_MS) {
+            // A partition with several shards has the `resolved_time` of the earliest.
+            let shard_time = resolved_time.max(latest_time.get());
+            if let Some(time) = shard_time.filter(|time| time.0 > real_time.0 + MAX_CLOCK_LEAD_MS) {
                 // That clock runs at half speed, also if the backup stops now.
                 manifest.add_clock_lead(previous_time.min(real_time)..Timestamp(2 * time.0 - real_time.0));
             }
@@ -135,12 +146,14 @@ impl<'a> ShareWriter<'a> {
         Ok(size_bytes.get() < CHANGE_FILE_BYTES)
     }
 
+    /// Raises `latest_time` to that of each change.
     async fn read_changes(
         &self,
         partition_index: usize,
         mut feed: FeedProgress,
         now: Timestamp,
         size_bytes: &Cell<usize>,
+        latest_time: &Cell<Option<Timestamp>>,
     ) -> Result<(FeedProgress, Vec<u8>)> {
         let (partition, mut entries) = (&self.plan.shares[self.index][partition_index], Vec::new());
         loop {
@@ -149,8 +162,9 @@ impl<'a> ShareWriter<'a> {
             let (changes, previous_bytes) = (feed.handle_output(output)?, entries.len());
             changes.iter().for_each(|change| codec::encode_stored_into(change, &mut entries));
             size_bytes.update(|total_bytes| total_bytes + entries.len() - previous_bytes);
-            if changes.is_empty() || feed.resolved_time >= Some(now) || size_bytes.get() >= CHANGE_FILE_BYTES
-            {
+            latest_time.update(|time| time.max(changes.iter().map(|change| change.committed_at).max()));
+            let is_current = feed.resolved_time >= Some(now) && !feed.has_backlog();
+            if changes.is_empty() || is_current || size_bytes.get() >= CHANGE_FILE_BYTES {
                 return Ok((feed, entries));
             }
         }

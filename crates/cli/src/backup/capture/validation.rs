@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{Backup, FileRecord, Generation};
 
-use super::BackupJob;
+use super::{BackupJob, MAX_FOREIGN_SHARE_COUNT};
 use crate::backup::floors::SourceArguments;
 use crate::backup::format::HoldRecord;
 use crate::backup::repeat_request;
@@ -13,13 +13,17 @@ use crate::backup::restorability::HoldChecker;
 const CONCURRENT_FILE_COUNT: usize = 8;
 /// Each process verifies its own files. This bounds what it also reads of the others.
 const MAX_FOREIGN_BYTES: u64 = 256 << 20;
-const MAX_FOREIGN_SHARE_COUNT: usize = 16;
 const MAX_FOREIGN_FILE_COUNT: usize = 1024;
 
 impl BackupJob {
-    /// Reads all manifests, and fails if one is damaged.
-    pub(super) async fn read_intact_generation(&self, number: u64) -> Result<Generation> {
-        let generation = self.location.read_generation(number, |_| true).await?;
+    /// Reads all manifests, or only those of this process, and fails if one is damaged.
+    pub(super) async fn read_intact_generation(
+        &self,
+        number: u64,
+        has_all_shares: bool,
+    ) -> Result<Generation> {
+        let generation =
+            self.location.read_generation(number, |index| has_all_shares || self.owns_share(index)).await?;
         let generation = generation.context("the backup's plan was deleted")?;
         generation.damage.clone().map_or(Ok(generation), |damage| Err(damage.into()))
     }
@@ -46,9 +50,9 @@ impl BackupJob {
     }
 
     /// Returns the stored generation `number`, after checking the identity, the manifests and the hold.
-    pub(super) async fn validate_generation(&self, number: u64) -> Result<Backup> {
+    pub(super) async fn validate_generation(&self, number: u64, has_all_shares: bool) -> Result<Backup> {
         self.location.keep_identity(&self.identity).await?;
-        let backup = Backup { generations: vec![self.read_intact_generation(number).await?] };
+        let backup = Backup { generations: vec![self.read_intact_generation(number, has_all_shares).await?] };
         let plan = &backup.generations[0].plan;
         if backup.generations[0].is_complete() || self.arguments.processes.process_count == 1 {
             let restorable_until = backup.select_interval(None, None)?.restorable_until;

@@ -11,8 +11,8 @@ use tokio::sync::Notify;
 use zonemeta_backup::{Backup, FileRecord, Generation, Manifest, Plan, limit_controller_time};
 use zonemeta_protocol::{Error, ErrorCode, HoldState, Timestamp};
 
-use super::BackupJob;
 use super::shares::ShareWriter;
+use super::{BackupJob, MAX_FOREIGN_SHARE_COUNT};
 use crate::backup::hold::{compute_renewal_interval, request_hold};
 use crate::backup::progress::Progress;
 use crate::backup::{RETRY_DELAY, get_error_code, read_wall_clock};
@@ -24,6 +24,8 @@ const POLLED_SHARES_PER_SECOND: u64 = 32;
 
 pub(super) enum Ending {
     Finished,
+    /// This process has read no other manifest. Another one completes the generation, and checks its hold.
+    OwnSharesFinished,
     /// The next generation exists or is due, or this process has adopted further shares.
     Superseded,
     /// The hold has ended, the changes have a gap, or a file is damaged.
@@ -99,7 +101,9 @@ fn find_resolved_time(shares: &[ShareWriter<'_>]) -> Option<Timestamp> {
 }
 
 fn has_reached(shares: &[ShareWriter<'_>], time: Timestamp) -> bool {
-    shares.is_empty() || find_resolved_time(shares) >= Some(time)
+    shares
+        .iter()
+        .all(|share| share.manifest.borrow().find_resolved_time() >= Some(time) && !share.has_backlog())
 }
 
 impl GenerationWriter<'_> {
@@ -191,6 +195,7 @@ impl GenerationWriter<'_> {
                 let _ = tokio::time::timeout(FLUSH_INTERVAL.min(renewal_interval), self.scan_end.notified())
                     .await;
             }
+            self.shares.iter().for_each(ShareWriter::reset_backlog);
             is_caught_up = self.append_changes(&self.shares).await?;
         }
     }
@@ -208,7 +213,7 @@ impl GenerationWriter<'_> {
     /// Reads what the other processes have written.
     async fn refresh_generation<'b>(&self, backup: &'b mut Backup) -> Result<&'b Generation> {
         let generation = backup.generations.last_mut().expect("the last generation is never deleted");
-        *generation = self.job.read_intact_generation(self.number).await?;
+        *generation = self.job.read_intact_generation(self.number, true).await?;
         // The data files of a single share show the loss of its manifests.
         let needs_marker = generation.manifests.len() > 1 && !self.has_start_marker.get();
         if needs_marker && generation.manifests.iter().all(Manifest::is_started) {
@@ -265,9 +270,21 @@ impl GenerationWriter<'_> {
     /// The process that finds every scan complete also brings the other shares' changes past the end of the last scan, so
     /// no process waits for another.
     async fn finish_generation(&self, backup: &mut Backup) -> Result<Ending> {
+        if self.job.arguments.processes.process_count > MAX_FOREIGN_SHARE_COUNT {
+            let indexes = self.shares.iter().map(|share| share.index);
+            let scanned_count = self.job.location.record_scanned_shares(self.number, indexes).await?;
+            if !self.job.reads_all_shares()
+                && let Some(ending) = self.finish_own_shares(backup, scanned_count).await?
+            {
+                return Ok(ending);
+            }
+        }
         let generation = self.refresh_generation(backup).await?.clone();
         let Some(scan_time) = generation.find_scan_time() else {
-            return self.finish_incomplete_generation(backup, &generation).await;
+            let manifests = generation.manifests.iter().enumerate();
+            let unstarted_indexes =
+                manifests.filter(|(_, manifest)| !manifest.is_started()).map(|(index, _)| index);
+            return self.finish_incomplete_generation(backup, unstarted_indexes.collect()).await;
         };
         let manifests = generation.manifests.iter().enumerate();
         let foreign_manifests = manifests.filter(|(index, _)| !self.job.owns_share(*index));
@@ -279,11 +296,30 @@ impl GenerationWriter<'_> {
         self.store_changes(backup, &shares, scan_time, true).await.map(|()| Ending::Finished)
     }
 
+    /// Returns `None` if this process must complete the generation.
+    async fn finish_own_shares(&self, backup: &Backup, scanned_count: usize) -> Result<Option<Ending>> {
+        let (location, share_count) = (&self.job.location, self.plan.shares.len());
+        if scanned_count < share_count {
+            let unstarted_indexes = location.list_unstarted_shares(self.number, share_count).await?;
+            if let ending @ Ending::Superseded =
+                self.finish_incomplete_generation(backup, unstarted_indexes).await?
+            {
+                return Ok(Some(ending));
+            }
+        } else if location.claim_completion(self.number, self.job.arguments.processes.process_index).await? {
+            return Ok(None);
+        }
+        // The generation can be complete without the records of its scans, as beside a process with `--follow`.
+        self.store_changes(backup, &self.shares, Timestamp(0), scanned_count >= share_count).await?;
+        Ok(Some(Ending::OwnSharesFinished))
+    }
+
     /// Of processes that run in turn, the earlier ones can have finished before this generation started.
-    async fn finish_incomplete_generation(&self, backup: &Backup, generation: &Generation) -> Result<Ending> {
-        let manifests = generation.manifests.iter().enumerate();
-        let mut unstarted_indexes =
-            Vec::from_iter(manifests.filter(|(_, manifest)| !manifest.is_started()).map(|(index, _)| index));
+    async fn finish_incomplete_generation(
+        &self,
+        backup: &Backup,
+        mut unstarted_indexes: Vec<usize>,
+    ) -> Result<Ending> {
         let [.., previous, _] = &backup.generations[..] else { return Ok(Ending::Finished) };
         let processes = self.job.arguments.processes;
         if unstarted_indexes.is_empty() || self.job.arguments.follow {
@@ -319,6 +355,7 @@ impl GenerationWriter<'_> {
     ) -> Result<()> {
         let (mut now, local_time) = (self.job.list_holds().await?.current_time, read_wall_clock());
         let mut deadline = Instant::now() + self.job.timeout;
+        shares.iter().for_each(ShareWriter::reset_backlog);
         loop {
             let is_caught_up = self.append_changes(shares).await?;
             let resolved_time = find_resolved_time(shares);

@@ -1,5 +1,6 @@
 //! The directory or the S3 prefix of a backup.
 
+mod completion;
 mod generations;
 mod identity;
 mod manifests;

@@ -116,8 +116,15 @@ impl RestoreJob<'_> {
 
     /// A recovery can have lost a restored bucket with its outcomes, so each of `buckets` would deny the restored writes.
     async fn expire_lost_requests(&self, buckets: impl Iterator<Item = &BucketInfo>) -> Result<()> {
+        let mut buckets = buckets.peekable();
+        if buckets.peek().is_none() {
+            return Ok(());
+        }
+        let request_time = self.reader.interval.find_latest_request_time();
         let max_time = Timestamp(self.reader.interval.end.0 + MAX_REQUEST_ID_SKEW_MS);
-        let Some(expiry) = RequestExpiry::fetch(self.client, self.timeout, Some(max_time)).await? else {
+        let Some(expiry) =
+            RequestExpiry::fetch_after(self.client, self.timeout, request_time, Some(max_time)).await?
+        else {
             return Ok(());
         };
         for bucket in buckets {

@@ -47,7 +47,8 @@ impl RestoreJob<'_> {
         let present = if let PassKind::Changes(watermarks) = kind { Some(watermarks) } else { None };
         let mut selections = vec![selection];
         while let Some(selection) = selections.pop() {
-            let mut join = KeyJoin::new(selection.clone(), range.clone(), self.as_of, present.is_some());
+            let mut join =
+                KeyJoin::new(selection.clone(), range.clone(), self.get_restored_time(), present.is_some());
             if !self.collect_changes(&mut join, partitions, &range, present).await?
                 || (present.is_none() && !self.collect_later_revisions(&mut join, &range).await?)
                 || (matches!(kind, PassKind::Keys) && !self.collect_current_keys(&mut join, &range).await?)
@@ -99,7 +100,9 @@ impl RestoreJob<'_> {
                 join.add_changes(changes);
                 if join.exceeds_size(MAX_CHANGE_BYTES) {
                     return Ok(false);
-                } else if feed.resolved_time >= Some(if is_idle { earliest } else { latest }) {
+                } else if feed.resolved_time >= Some(if is_idle { earliest } else { latest })
+                    && !feed.has_backlog()
+                {
                     break;
                 } else if is_idle {
                     tokio::time::sleep(RETRY_DELAY).await;

@@ -4,23 +4,23 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use anyhow::Result;
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_backup::{
     KeyHistory, KeyJoin, KeySelection, RestoredBucket, ScannedVersion, decode_version, resolve_buckets,
 };
 use zonemeta_protocol::{
-    BucketId, BucketUpdate, CreateGarbageHold, Error, HoldKind, MAX_HOLD_DURATION_S, Mutation, Operation,
-    Output, WriteTarget,
+    BucketId, BucketInfo, BucketUpdate, Condition, CreateGarbageHold, Error, ErrorCode, HoldKind, HoldState,
+    MAX_HOLD_DURATION_S, Mutation, Operation, Output, Timestamp, WriteTarget,
 };
 
 use super::keys::{CONCURRENT_WRITE_COUNT, PassKind};
 use super::{RestoreArguments, RestoreJob};
 use crate::backup::floors::ImportFloors;
 use crate::backup::location::Identity;
-use crate::backup::repeat_request;
-use crate::backup::restorability::iter_released_restore_holds;
+use crate::backup::outcomes::RequestExpiry;
 use crate::backup::retirement::record_source;
+use crate::backup::{get_error_code, repeat_request};
 use crate::output::print_notice;
 use crate::session::Session;
 
@@ -32,8 +32,13 @@ const CONCURRENT_BUCKET_COUNT: usize = 32;
 pub(super) type TargetBuckets = HashMap<BucketId, TargetBucket>;
 
 pub(super) struct TargetBucket {
-    creation_token: u64,
+    info: BucketInfo,
     is_versioned: Cell<bool>,
+}
+
+/// A repetition of the restore must not undo a client's delete.
+fn build_target(bucket: &RestoredBucket, key: String) -> WriteTarget {
+    WriteTarget { condition: Condition::IfNotDeleted, ..WriteTarget::new(&bucket.name, key) }
 }
 
 pub(super) fn build_floors(
@@ -58,7 +63,8 @@ impl RestoreJob<'_> {
             );
             return Err(Error::invalid_argument(message).into());
         }
-        let mut buckets = resolve_buckets(&self.reader.bucket_records, &self.reader.change_times, self.as_of);
+        let mut buckets =
+            resolve_buckets(&self.reader.bucket_records, &self.reader.change_times, self.get_restored_time());
         buckets.retain(|_, bucket| bucket.is_restored && self.is_bucket_selected(&bucket.name));
         self.describe_missing_bucket().filter(|_| buckets.is_empty()).map_or(Ok(()), Err)?;
         self.exclude_retired_buckets(&mut buckets).await?;
@@ -71,10 +77,10 @@ impl RestoreJob<'_> {
         if !arguments.dry_run && !buckets.is_empty() {
             let version_floor = self.prepare_floor().await?;
             let create_target = async |bucket: &RestoredBucket| {
-                let creation_token = self.create_bucket(bucket, version_floor).await?.creation_token;
+                let info = self.create_bucket(bucket, version_floor).await?;
                 anyhow::Ok((
                     bucket.info.layout.bucket_id,
-                    TargetBucket { creation_token, is_versioned: bucket.settings.versioning.into() },
+                    TargetBucket { info, is_versioned: bucket.settings.versioning.into() },
                 ))
             };
             targets = iter_buckets()
@@ -102,7 +108,27 @@ impl RestoreJob<'_> {
                     self.restore_settings(bucket, true)
                 })
                 .await?;
+            self.expire_later_requests(&targets).await?;
             print_notice("This cluster lists no garbage until you run `zonemeta admin holds retire-source`.");
+        }
+        Ok(())
+    }
+
+    /// The creation of a bucket has expired only the request IDs up to that time.
+    async fn expire_later_requests(&self, targets: &TargetBuckets) -> Result<()> {
+        let time = self.reader.interval.find_latest_request_time();
+        let buckets = Vec::from_iter(targets.values().filter(|target| target.info.created_at <= time));
+        if !buckets.is_empty()
+            && let Some(expiry) =
+                RequestExpiry::fetch_after(self.client, self.timeout, time, Some(Timestamp(time.0 + 1)))
+                    .await?
+        {
+            let expire_requests =
+                |target: &TargetBucket| expiry.expire_requests(self.client, self.timeout, target.info.layout);
+            stream::iter(buckets)
+                .map(Ok)
+                .try_for_each_concurrent(CONCURRENT_BUCKET_COUNT, expire_requests)
+                .await?;
         }
         Ok(())
     }
@@ -116,14 +142,16 @@ impl RestoreJob<'_> {
         .await
     }
 
-    /// Removes the buckets that an earlier restore of this backup has filled, if `retire-source` has followed it.
+    /// Removes the buckets that an earlier restore of this backup has filled, if `retire-source` has followed it. The source's
+    /// inventory may lack that record.
     async fn exclude_retired_buckets(&self, buckets: &mut BTreeMap<BucketId, RestoredBucket>) -> Result<()> {
         if self.arguments.assume_bytes_exist {
             return Ok(());
         }
-        let holds =
+        let mut holds =
             repeat_request(self.timeout, async || self.client.list_garbage_holds().await).await?.holds;
-        let holds = Vec::from_iter(iter_released_restore_holds(&holds, &self.identity.backup_id));
+        let prefix = format!("{RESTORE_HOLD_PREFIX}{}:", self.identity.backup_id);
+        holds.retain(|hold| hold.state == HoldState::Released && hold.name.starts_with(&prefix));
         let is_retired =
             |name| holds.iter().any(|hold| hold.buckets.is_empty() || hold.buckets.contains(name));
         let retired = Vec::from_iter(
@@ -177,16 +205,9 @@ impl RestoreJob<'_> {
         }
         // A key commits one version per round trip, so concurrent imports would only queue.
         for version in history.restored.into_values() {
-            let write_target = WriteTarget::new(&bucket.name, &key);
-            self.count_import(
-                &self
-                    .write_key(
-                        target.creation_token,
-                        write_target,
-                        Mutation::Import(version.into_import().into()),
-                    )
-                    .await?,
-            );
+            let (write_target, mutation) =
+                (build_target(bucket, key.clone()), Mutation::Import(version.into_import().into()));
+            self.count_import(self.write_key(target.info.creation_token, write_target, mutation).await)?;
         }
         Ok(())
     }
@@ -204,8 +225,8 @@ impl RestoreJob<'_> {
             let Some(target) = targets.get(&bucket.info.layout.bucket_id) else { return Ok(None) };
             let version = decode_version(&version.record)?;
             Ok((!version.is_delete_marker).then(|| Operation::WriteToBucket {
-                creation_token: target.creation_token,
-                target: WriteTarget::new(&bucket.name, key),
+                creation_token: target.info.creation_token,
+                target: build_target(bucket, key),
                 mutation: Box::new(Mutation::Import(version.into_import().into())),
             }))
         };
@@ -229,25 +250,34 @@ impl RestoreJob<'_> {
             }
             if let Some((version, import)) = imports.pop_front() {
                 match import.await {
-                    Ok(output) => self.count_import(&output),
+                    Ok(output) => self.count_import(Ok(output))?,
                     Err(error) => retries.extend(
                         build_operation(&version)?.map(|operation| self.repeat_write(operation, error)),
                     ),
                 }
             }
             if imports.is_empty() {
-                try_join_all(retries.drain(..)).await?.iter().for_each(|output| self.count_import(output));
+                join_all(retries.drain(..))
+                    .await
+                    .into_iter()
+                    .try_for_each(|result| self.count_import(result))?;
             }
         }
         Ok(remaining)
     }
 
-    fn count_import(&self, output: &Output) {
-        match output {
-            Output::Imported(imported) if imported.is_imported => {
+    fn count_import(&self, result: Result<Output>) -> Result<()> {
+        match result {
+            Ok(Output::Imported(imported)) if imported.is_imported => {
                 self.add_count(|counts| &mut counts.restored_count)
             }
-            _ => self.add_count(|counts| &mut counts.unchanged_count),
+            Ok(_) => self.add_count(|counts| &mut counts.unchanged_count),
+            Err(error) if get_error_code(&error) == Some(ErrorCode::PreconditionFailed) => {
+                print_notice(format_args!("Left a version: {error}"));
+                self.add_count(|counts| &mut counts.refused_count)
+            }
+            Err(error) => return Err(error),
         }
+        Ok(())
     }
 }

@@ -24,6 +24,7 @@ use zonemeta_protocol::{
 
 pub use self::loading::RESTORE_HOLD_PREFIX;
 use self::reader::BackupReader;
+pub use self::watermarks::fetch_watermark;
 use self::watermarks::{ProcessStart, Watermarks};
 use super::floors::SourceArguments;
 use super::format::HoldRecord;
@@ -103,7 +104,7 @@ struct Counts {
     revived_count: u64,
     /// Left because another client wrote them during the restore.
     conflict_count: u64,
-    /// Left because their put would undo a relocation.
+    /// Left because their put would undo a relocation, or in another cluster because their tombstones are discarded.
     refused_count: u64,
     /// Left because their last delete can be either an expiry or a client's.
     expired_count: u64,
@@ -173,7 +174,10 @@ pub async fn run_restore(session: &Session, arguments: RestoreArguments) -> Resu
     }
     let as_of = arguments.as_of.unwrap_or(interval.end);
     let verified_by = arguments.verify_own_files.then_some(arguments.processes);
-    let reader = BackupReader::verify_files(location, interval, verified_by).await?;
+    let mut reader = BackupReader::verify_files(location, interval, verified_by).await?;
+    if as_of == interval.end && !arguments.by_commit_clock {
+        reader.extended_end = find_extended_end(&reader, is_source)?;
+    }
     let mut later_readers = Vec::new();
     for later in backup.list_later_intervals(&interval) {
         match BackupReader::verify_files(location, later, verified_by).await {
@@ -221,8 +225,7 @@ fn check_clock_leads(
     shard_time: Option<Timestamp>,
     now: Timestamp,
 ) -> Result<(), Error> {
-    let manifests = interval.generations.iter().flat_map(|generation| &generation.manifests);
-    let mut periods = Vec::from_iter(manifests.flat_map(|manifest| manifest.clock_leads.iter().cloned()));
+    let mut periods = Vec::from_iter(interval.iter_clock_leads().cloned());
     let now = now.max(read_wall_clock());
     periods.extend(
         shard_time.filter(|time| time.0 > now.0 + MAX_CLOCK_LEAD_MS).map(|time| interval.end.min(now)..time),
@@ -233,17 +236,36 @@ fn check_clock_leads(
         ("--changed-before", arguments.changed_before),
     ];
     for (option, time) in times.into_iter().filter_map(|(option, time)| Some((option, time?))) {
-        if let Some(Range { start, end }) =
+        if let Some(period) =
             periods.iter().find(|period| period.contains(&time) && !arguments.by_commit_clock)
         {
-            let message = format!(
-                "{option} is {time}, and a shard's clock was ahead between {start} and {end}, so earlier writes can have a later \
-                 committed_at; expected another time, or one from the change feed with --by-commit-clock"
-            );
-            return Err(Error::new(ErrorCode::PreconditionFailed, message));
+            return Err(describe_clock_lead(option, time, period));
         }
     }
     Ok(())
+}
+
+/// A shard whose clock is ahead dates writes from before the end of the backup after it. Returns the time of the last one.
+/// In the source, the cluster's own changes continue at that end, so the restore is refused.
+fn find_extended_end(reader: &BackupReader<'_>, is_source: bool) -> Result<Option<Timestamp>, Error> {
+    let end_time = reader.interval.end;
+    let latest_time =
+        reader.change_times.values().map(|&(_, time)| time).max().filter(|&time| time > end_time);
+    let period = reader.interval.iter_clock_leads().find(|period| period.contains(&end_time));
+    match latest_time.zip(period) {
+        Some((_, period)) if is_source => {
+            Err(describe_clock_lead("the backup's latest time", end_time, period))
+        }
+        lead => Ok(lead.map(|(time, _)| time)),
+    }
+}
+
+fn describe_clock_lead(subject: &str, time: Timestamp, Range { start, end }: &Range<Timestamp>) -> Error {
+    let message = format!(
+        "{subject} is {time}, and a shard's clock was ahead between {start} and {end}, so earlier writes can have a later \
+         committed_at; expected another time, or one from the change feed with --by-commit-clock"
+    );
+    Error::new(ErrorCode::PreconditionFailed, message)
 }
 
 fn validate_arguments(arguments: &RestoreArguments) -> Result<(), Error> {
@@ -261,6 +283,11 @@ fn validate_arguments(arguments: &RestoreArguments) -> Result<(), Error> {
 impl RestoreJob<'_> {
     fn get_options(&self) -> Options {
         Options::with_timeout(self.timeout)
+    }
+
+    /// Returns the `committed_at` up to which changes are restored.
+    fn get_restored_time(&self) -> Timestamp {
+        self.reader.extended_end.unwrap_or(self.as_of)
     }
 
     async fn fetch_time(&self) -> Result<Timestamp> {
@@ -331,8 +358,14 @@ impl RestoreJob<'_> {
     fn check_completeness(&self) -> Result<(), Error> {
         let Counts { refused_count, revived_count, expired_count, refused_bucket_count, .. } =
             *self.counts.borrow();
+        let refusal = match self.is_source {
+            true => "keys are not restored, because their puts would undo a relocation",
+            false => {
+                "versions are not restored, because a client may have deleted them since an earlier restore"
+            }
+        };
         let problems = [
-            (refused_count > 0).then(|| format!("{refused_count} keys are not restored, because their puts would undo a relocation")),
+            (refused_count > 0).then(|| format!("{refused_count} {refusal}")),
             (expired_count > 0).then(|| format!(
                 "{expired_count} keys are not restored, because a client may have deleted them; if a lifecycle rule has, \
                  repeat the command with a --changed-before after that"
@@ -410,7 +443,7 @@ impl RestoreJob<'_> {
             ));
         }
         print_line(format_args!(
-            "{restored} {restored_count} versions as of {as_of}; {unchanged_count} were present"
+            "{restored} {restored_count} versions as of {as_of}; {unchanged_count} were present, or have been replaced or deleted here"
         ))
     }
 }

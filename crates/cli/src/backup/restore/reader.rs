@@ -8,7 +8,7 @@ use zonemeta_backup::{
     BlockTable, BucketRecord, CATALOG_BLOCK, ChangeTimes, FeedProgress, FileRecord, Interval, StoredChange,
     add_change_time, decode_block_table, decompress_block, iter_entries,
 };
-use zonemeta_protocol::{Partition, PositionRange};
+use zonemeta_protocol::{Partition, PositionRange, Timestamp};
 
 use crate::backup::location::Location;
 use crate::backup::processes::ProcessArguments;
@@ -37,6 +37,8 @@ pub struct BackupReader<'a> {
     block_tables: HashMap<&'a str, BlockTable>,
     pub bucket_records: Vec<BucketRecord>,
     pub change_times: ChangeTimes,
+    /// If set, the changes of the last generation count up to this time, which is after the end of the interval.
+    pub extended_end: Option<Timestamp>,
 }
 
 impl<'a> BackupReader<'a> {
@@ -53,6 +55,7 @@ impl<'a> BackupReader<'a> {
             block_tables: HashMap::new(),
             bucket_records: Vec::new(),
             change_times: ChangeTimes::new(),
+            extended_end: None,
         };
         for (generation_index, generation) in interval.generations.iter().enumerate() {
             for (texts, manifest) in generation.plan.shares.iter().zip(&generation.manifests) {
@@ -123,7 +126,9 @@ impl<'a> BackupReader<'a> {
         let partitions =
             self.partitions.iter().filter(|partition| partition.range.intersect(range).is_some());
         let blocks = partitions.flat_map(move |partition| {
-            let end_time = self.interval.get_change_end(partition.generation_index);
+            let is_last = partition.generation_index + 1 == self.interval.generations.len();
+            let end_time = self.extended_end.filter(|_| is_last);
+            let end_time = end_time.unwrap_or(self.interval.get_change_end(partition.generation_index));
             partition.change_files.iter().filter_map(move |file| {
                 Some((&file.name, self.block_tables[&file.name[..]].get(&partition.block_index)?, end_time))
             })

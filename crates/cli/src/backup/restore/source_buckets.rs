@@ -64,7 +64,7 @@ impl RestoreJob<'_> {
             loop {
                 let changes = self.read_source_changes(partition, &mut feed).await?;
                 changes.iter().for_each(|change| add_change_time(&mut change_times.borrow_mut(), change));
-                if feed.resolved_time >= Some(present) {
+                if feed.resolved_time >= Some(present) && !feed.has_backlog() {
                     return anyhow::Ok(());
                 } else if changes.is_empty() {
                     tokio::time::sleep(RETRY_DELAY).await;

@@ -8,8 +8,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use zonemeta_backup::MAX_CLOCK_LEAD_MS;
 use zonemeta_client::{Client, Options};
 use zonemeta_protocol::{
-    BulkScan, BulkScanKind, Error, ErrorCode, Feature, MAX_PARTITION_COUNT, Operation, Output, Partition,
-    Position, PositionRange, Reply, ShardId, ShardRequest, Timestamp,
+    BulkPage, BulkScan, BulkScanKind, Error, ErrorCode, Feature, MAX_PARTITION_COUNT, Operation, Output,
+    Partition, Position, PositionRange, Reply, ShardId, ShardRequest, Timestamp,
 };
 
 use crate::backup::{read_wall_clock, repeat_request};
@@ -82,14 +82,16 @@ impl Watermarks {
         let fetch_partition = async |text: String| {
             let (mut range, mut watermarks) = (Partition::decode(&text)?.range, Vec::new());
             while range.start < range.end {
-                let (mut watermark, shard_end) = fetch_watermark(client, timeout, &range).await?;
+                let page = fetch_watermark(client, timeout, &range).await?;
+                let mut watermark =
+                    Watermark { time: page.stamp.to_time(), last_revision: page.last_revision };
                 // If all three clocks agree, the writes between the start and the request count as later ones too.
                 if start_time == start.1
                     && watermark.time.0 <= start_time.0 + start.get_elapsed_ms() + MAX_LAG_MS
                 {
                     watermark.time = watermark.time.min(start_time);
                 }
-                watermarks.push((std::mem::replace(&mut range.start, shard_end), watermark));
+                watermarks.push((std::mem::replace(&mut range.start, page.reached), watermark));
             }
             anyhow::Ok(watermarks)
         };
@@ -117,12 +119,8 @@ impl Watermarks {
     }
 }
 
-/// Returns that of the shard at `range.start`, and the end of its part of `range`.
-async fn fetch_watermark(
-    client: &Client,
-    timeout: Duration,
-    range: &PositionRange,
-) -> Result<(Watermark, Position)> {
+/// Returns that of the shard at `range.start`. It has reached the end of that shard's part of `range`.
+pub async fn fetch_watermark(client: &Client, timeout: Duration, range: &PositionRange) -> Result<BulkPage> {
     let scan = BulkScan {
         range: range.clone(),
         is_single_bucket: false,
@@ -137,10 +135,7 @@ async fn fetch_watermark(
         && let Reply::BulkPage(page) = *reply
         && page.reached > range.start
     {
-        return Ok((
-            Watermark { time: page.stamp.to_time(), last_revision: page.last_revision },
-            page.reached,
-        ));
+        return Ok(*page);
     }
     bail!("a node sent a malformed reply; expected the BulkPage of a watermark")
 }

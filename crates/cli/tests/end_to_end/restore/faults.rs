@@ -193,3 +193,28 @@ impl Drop for StopGuard<'_> {
         self.0.store(true, Ordering::Relaxed);
     }
 }
+
+#[test]
+fn keep_following_while_the_cluster_has_no_room_for_another_hold() {
+    let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    run_line(&cluster, "bucket create photos --stripe-count 1").expect_success();
+    run_line(&cluster, &format!("backup {} --hold 1h", directory.path().display())).expect_success();
+    std::thread::scope(|scope| {
+        for first_index in 1..=128 {
+            let client = cluster.connect_http(0);
+            scope.spawn(move || {
+                for index in (first_index..zonemeta_protocol::MAX_HOLD_COUNT).step_by(128) {
+                    let request =
+                        json!({"name": format!("hold-{index}"), "duration_s": 3600, "buckets": ["photos"]});
+                    wait_until(|| {
+                        client.call_operation("create_garbage_hold", request.clone()).check_success()
+                    });
+                }
+            });
+        }
+    });
+    let mut backup = spawn_backup(&cluster, directory.path(), "--follow --scan-interval 1s");
+    (0..2).for_each(|_| _ = wait_for_backup(&cluster, directory.path(), mark_time()));
+    assert!(!directory.path().join("00000002").exists());
+    assert!(backup.stop_with_signal(rustix::process::Signal::TERM).success());
+}

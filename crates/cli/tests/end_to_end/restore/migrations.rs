@@ -288,3 +288,50 @@ fn expire_the_put_of_an_imported_version_that_is_no_longer_current() {
     commit_put(&client, "key");
     assert_put_is_expired(&client, "key", &put);
 }
+
+/// Commits a put whose request ID is 10 s ahead. Returns it, and the time of that ID.
+fn commit_early_put(client: &HttpClient) -> (Value, jiff::Timestamp) {
+    let time = jiff::Timestamp::now() + std::time::Duration::from_secs(10);
+    let uuid = zonemeta_protocol::Uuid::from_u64_pair((time.as_millisecond() as u64) << 16 | 0x7000, 1 << 63);
+    let put = json!({"locations": build_locations(1), "request_id": format!("{uuid}:photos/key")});
+    client.put_object("photos", "key", put.clone()).expect_version();
+    (put, time)
+}
+
+/// A lookup gets `retry_later` until the clocks have reached its request ID.
+fn sleep_past(time: jiff::Timestamp) {
+    std::thread::sleep(time.duration_since(jiff::Timestamp::now()).try_into().unwrap_or_default());
+}
+
+#[test]
+fn expire_a_request_id_of_the_source_that_is_ahead_of_the_clocks() {
+    let ([source, targets @ ..], directory) = ([3; 3].map(DevCluster::start), tempfile::tempdir().unwrap());
+    let path = directory.path().display();
+    run_line(&source, "bucket create photos").expect_success();
+    let (put, time) = commit_early_put(&source.connect_http(0));
+    std::thread::scope(|scope| {
+        for (target, (copy, load)) in targets.iter().zip([("backup", "restore"), ("export", "import")]) {
+            run_line(&source, &format!("{copy} {path}/{copy}")).expect_success();
+            let line = format!("{load} {path}/{copy} {}", format_source_option(&source));
+            scope.spawn(move || run_line(target, &line).expect_success());
+        }
+    });
+    sleep_past(time);
+    targets.iter().for_each(|target| assert_put_is_expired(&target.connect_http(0), "key", &put));
+}
+
+#[test]
+fn undo_no_delete_when_a_restore_is_repeated() {
+    let (source, target, directory) =
+        (DevCluster::start(3), DevCluster::start(3), tempfile::tempdir().unwrap());
+    let (client, location) = (target.connect_http(0), directory.path().display());
+    run_line(&source, "bucket create photos --stripe-count 1").expect_success();
+    let keys = ["a", "b", "c", "d"];
+    keys.iter().for_each(|key| _ = put_volume(&source.connect_http(0), "photos", key, 1));
+    run_line(&source, &format!("backup {location}")).expect_success();
+    let restore = format!("restore {location} {}", format_source_option(&source));
+    run_line(&target, &restore).expect_success();
+    keys[..2].iter().for_each(|key| _ = client.delete_object("photos", key, json!({})).expect_version());
+    run_line(&target, &restore).expect_success();
+    assert_eq!(keys.map(|key| get_volume(&client, "photos", key)), [None, None, Some(1), Some(1)]);
+}

@@ -11,6 +11,7 @@ mod migrations;
 mod recoveries;
 mod refusals;
 mod reports;
+mod retirement;
 mod s3;
 mod s3_faults;
 

@@ -214,3 +214,57 @@ fn verify_the_change_files_that_follow_the_first_verification() {
     let summary = run_backup(&server, &cluster);
     restore_time(&server, &cluster, &summary["end_time"], " --dry-run");
 }
+
+/// Runs 20 processes of `command` in the order of `indexes`, each after the previous one has ended. Returns the number of
+/// processes that have read the manifest of share 18 besides its own, and the last summary.
+fn count_manifest_readers(
+    server: &FakeS3,
+    cluster: &DevCluster,
+    command: &str,
+    indexes: impl Iterator<Item = usize>,
+) -> (usize, Value) {
+    let (mut reader_count, mut summary) = (0, Value::Null);
+    for index in indexes {
+        server.state.lock().unwrap().requests.clear();
+        let line = format!("{command} {LOCATION} --process-count 20 --process-index {index}");
+        summary = run_command(&mut server.build_command(cluster, &line)).expect_json();
+        let has_read = server
+            .state
+            .lock()
+            .unwrap()
+            .requests
+            .iter()
+            .any(|request| request.key.ends_with("/manifest-18.json"));
+        reader_count += usize::from(has_read && index != 18);
+    }
+    (reader_count, summary)
+}
+
+#[test]
+fn read_all_manifests_in_at_most_three_of_many_processes() {
+    let (cluster, server) = (DevCluster::start(3), FakeS3::start(|_| Fault::None));
+    run_line(&cluster, "bucket create photos").expect_success();
+    let client = cluster.connect_http(0);
+    (0..40).for_each(|number| _ = put_volume(&client, "photos", &format!("key-{number}"), number));
+    // Neither the first index nor the last is the one that completes the generation.
+    let (reader_count, summary) = count_manifest_readers(&server, &cluster, "backup", (6..20).chain(0..6));
+    assert_eq!(
+        (reader_count, &summary["is_complete"], &summary["version_count"]),
+        (3, &json!(true), &json!(40))
+    );
+    put_volume(&client, "photos", "key-0", 100);
+    let time = mark_time();
+    let (reader_count, summary) = count_manifest_readers(&server, &cluster, "backup", 0..20);
+    assert_eq!((reader_count, parse_time(&summary["end_time"]) >= time), (3, true), "{summary}");
+}
+
+/// journal/backup-processes.md has the cause.
+#[test]
+#[should_panic(expected = "every process has read the manifest")]
+fn known_issue_read_all_manifests_in_every_process_of_a_restore() {
+    let (cluster, server) = (DevCluster::start(3), FakeS3::start(|_| Fault::None));
+    count_manifest_readers(&server, &cluster, "backup", 0..20);
+    let (reader_count, _) =
+        count_manifest_readers(&server, &cluster, "restore --dry-run --verify-own-files", 1..5);
+    assert!(reader_count < 4, "every process has read the manifest");
+}
