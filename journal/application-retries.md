@@ -74,3 +74,12 @@ The cluster's own traffic falls to a quarter. The callers' 3,600 calls per secon
 By arithmetic, no change of the answers ends that. An immediate rejection that carries the acknowledgement costs 2.25 packets per call, and no answer at all 2.5, because the kernel acknowledges the request and its cancellation.
 That leaves at most 3,900 packets/s for a cluster that sent 4,700 at a round trip of 90 to 190 ms. Only fewer calls help, so the server would have to lower HTTP/2's `SETTINGS_MAX_CONCURRENT_STREAMS` to zero for a while.
 That was not built: hyper sets the limit only at the handshake.
+
+### A shorter wait at the proxy
+
+A rejection that leaves within 40 ms carries the request's acknowledgement. In one attempt, an overloaded client therefore let no call wait whose timeout was below two round trips.
+From second 30 to 40 of one run, 729 of about 9,000 operations then ended with `retry_later`, against 301. The others still timed out, and none succeeded, so it is not kept.
+
+The workload also leaves nothing to drain the queue with. Before the surge, its 900 operations/s already take 13.3 packets each, which is the network's 12,000 per second. The surge's first calls alone need 21,600, at one packet each way.
+
+Pausing a connection through `SETTINGS_MAX_CONCURRENT_STREAMS` was rejected by reading. Any limit above zero changes nothing, because a cancelled call frees its stream at once. At zero, calls time out at the caller instead of getting `retry_later`.
