@@ -10,4 +10,4 @@ A delay that varied around the target therefore kept a link at a few KiB per rou
 
 **Fix.** The window has a [floor](../window-floor.md), from the time that the link's own bytes take at the bottleneck.
 
-**Tests.** `keep_share_of_bottleneck_behind_queue_of_other_traffic`, `bound_shared_queue_during_and_after_other_traffic` and `commit_promptly_behind_varying_queue_of_other_traffic`.
+**Tests.** The three `keep_share_of_bottleneck_` tests and `bound_shared_queue_during_and_after_other_traffic`, on the window's model. A scenario of three nodes with 300 kB/s behind a varying delay passed without the floor too, and is not kept.

@@ -166,24 +166,6 @@ fn keep_throughput_over_long_round_trip() {
 }
 
 #[test]
-fn commit_promptly_behind_varying_queue_of_other_traffic() {
-    let (mut cluster, [leader, successor, _]) = Cluster::start();
-    cluster[successor].power_off();
-    cluster.run_for(2 * SECOND);
-    // The only follower gets 300 kB/s, and its round trip varies from 20 to 240 ms.
-    let mut request_id = None;
-    for index in 0..750 {
-        let put = build_large_put(&mut cluster, SHARD, &format!("large-{index}"), 0);
-        request_id = Some(cluster.submit_request(leader, SHARD, put));
-        cluster.network.delay = MILLISECOND.mul_f64(65.0 + 55.0 * (f64::from(index) / 7.0).sin());
-        cluster.run_for(20 * MILLISECOND);
-    }
-    let start = cluster.time;
-    cluster.wait_for_commit(request_id.unwrap());
-    assert!(cluster.time - start < 500 * MILLISECOND, "the last put took {:?}", cluster.time - start);
-}
-
-#[test]
 fn drop_relayed_answers_that_expire_in_queue() {
     let (mut cluster, [leader, follower, _]) = Cluster::start();
     write_large_puts(&mut cluster, SHARD, 1);
