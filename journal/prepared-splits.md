@@ -29,7 +29,7 @@ A voter with the split in its tail cannot apply it, so the leader tells it to gi
 1. It keeps the preparation in its log and its checkpoints until it applies a later entry. That is the split, if the split is committed.
 2. It has the entry itself, and not a snapshot at its index: the leader decides in the step in which it applies the preparation, before it can offer one.
 3. Each path on which a replica gives up rows already passes the IDs of the committed splits, and makes a replica that holds one apply it first. A replica with the preparation now appends that entry there.
-   It is committed, so the append can replace only entries that never commit.
+   It is committed, so the append can replace only entries that never commit. [No other ID](bugs/cancelled-split-is-restored.md) may do that.
 
 A voter with the preparation is therefore the same as one with the split. The child's standbys skip to its initial entry, which two voters have in that sense, and retain all later ones as usual. So does a tail in the child.
 An incomplete voter that gives up the range drops any snapshot from before the split, and keeps its log.
@@ -37,7 +37,7 @@ An incomplete voter that gives up the range drops any snapshot from before the s
 **Quorums do not change.** Each replica of the child starts with the same membership, so its quorums intersect from the first election on.
 
 **A new standby needs no rollback check** if a completed check on its node showed the range as undivided at the start of the process. The shard did not exist then, so the standby has no past. Replicas already had that rule.
-Any other standby that a candidate creates runs the usual check before it votes.
+It needs each member of the split's quorum to [report the split](bugs/standby-hides-split-from-rollback-check.md). Any other standby that a candidate creates runs the usual check before it votes.
 
 ## Result and cost
 

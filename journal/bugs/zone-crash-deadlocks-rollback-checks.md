@@ -28,4 +28,4 @@ The standby's answer has no starts, so it cannot vouch for A. It is bound to the
 **Cost.** One more round of queries, about 100 ms.
 
 **Tests.** `commit_on_tail_when_the_processes_of_the_leaders_zone_restart`, and for safety `keep_write_of_copies_of_a_voter_and_the_standby_in_its_zone`.
-The second also passes if the standby answers without applying its rule, so no test covers step 2 yet.
+The second also passes if the standby answers without applying its rule, because the returned voter or a witness already reveals those copies. `keep_voter_unchecked_beside_a_standby_without_its_boot_marker` fails then, and so covers step 2.

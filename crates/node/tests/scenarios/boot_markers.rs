@@ -201,6 +201,32 @@ fn commit_on_other_host(cluster: &mut Cluster, moved: NodeId, partner: NodeId) {
     cluster[moved].power_on();
 }
 
+/// After a reboot, the standby's disk may lack a change of the voters that it has committed with the failed zone.
+#[test]
+fn keep_voter_unchecked_beside_a_standby_without_its_boot_marker() {
+    for has_boot_marker in [true, false] {
+        let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(|_| ());
+        cluster.put_value(SHARD, LOWER_KEY, 1);
+        cluster.network.hold_packets(move |header| {
+            header.to == absent && [Kind::Append, Kind::SnapshotOffer, Kind::Tail].contains(&header.kind)
+        });
+        cluster[absent].power_on();
+        cluster.run_for(3 * SECOND);
+        power_off_nodes(&mut cluster, &[follower, standbys[1]]);
+        cluster[leader].kill_process();
+        match has_boot_marker {
+            true => cluster[standbys[0]].kill_process(),
+            false => cluster[standbys[0]].power_off(),
+        }
+        let start = cluster.time;
+        [leader, standbys[0]].into_iter().for_each(|node_id| cluster[node_id].power_on());
+        cluster.run_for(5 * SECOND);
+        let pre_votes = cluster
+            .list_packets(start, |header| header.from == leader && header.is_message(SHARD, Kind::PreVote));
+        assert_eq!(!pre_votes.is_empty(), has_boot_marker);
+    }
+}
+
 /// The returned voter keeps no witness of the copies. With `moved_count` 1, only the standby is copied, and commits
 /// with the other zone.
 #[test]

@@ -108,6 +108,36 @@ fn cancel_split_whose_preparation_commits_on_the_standbys() {
     assert_recovery_without_standbys(&mut cluster);
 }
 
+/// The returned voter installs a snapshot at the entry that has cancelled the split, and then names it in its own offer.
+#[test]
+fn restore_no_cancelled_split_on_voter_that_holds_only_the_preparation() {
+    let Outage { mut cluster, leader, follower, absent, .. } = start_with_standbys(force_snapshots);
+    cluster.is_waiving_nodes = true;
+    cluster.put_values_on_both_sides(1);
+    cluster.network.hold_packets(move |header| {
+        header.from == follower && header.is_message(SHARD, Kind::AppendResponse)
+    });
+    let request_id = cluster.submit_split(leader);
+    cluster.run_for(50 * MILLISECOND);
+    cluster[follower].power_off();
+    assert!(cluster.wait_for_response(request_id).is_ok());
+    cluster.network.remove_all_rules();
+    cluster.run_for(SECOND);
+    let cancellation_index = cluster.get_applied_index(leader);
+    cluster[absent].power_on();
+    cluster.wait_until("the returned voter has the rows", |cluster| {
+        cluster.get_applied_index(absent) >= cancellation_index
+    });
+    cluster.run_for(SECOND);
+    cluster[leader].power_off();
+    cluster[follower].power_on();
+    cluster.assert_throughout(5 * SECOND, "the shard has no child", |cluster| {
+        cluster.find_replica(follower, CHILD).is_none()
+    });
+    cluster.put_values_on_both_sides(2);
+    assert_recovery_without_standbys(&mut cluster);
+}
+
 /// journal/prepared-splits.md says what a replacement without this interval needs.
 #[test]
 #[should_panic(expected = "the shard has stopped")]

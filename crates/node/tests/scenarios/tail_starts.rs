@@ -51,6 +51,13 @@ fn keep_entries_of_standbys_in_tail_when_the_zone_of_the_leader_is_wiped() {
     let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys_and_incomplete_voter();
     lose_zone_gradually(&mut cluster, [follower, standbys[1]], 3 * SECOND);
     assert_writable_within(&mut cluster, 2 * SECOND, 4);
+    // Until it hears from the leader again, the failed standby has those entries too.
+    cluster.is_waiving_nodes = true;
+    cluster[standbys[1]].power_on();
+    cluster.run_for(3 * SECOND);
+    assert_writable_within(&mut cluster, 2 * SECOND, 5);
+    cluster.run_for(SECOND);
+    cluster.is_waiving_nodes = false;
     for node_id in [leader, standbys[0]] {
         cluster[node_id].power_off();
         cluster[node_id].wipe_disk();

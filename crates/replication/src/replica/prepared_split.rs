@@ -130,6 +130,9 @@ impl Replica {
 
     /// Appends and commits `split_entry`, which is a committed split, if the log has its preparation. Returns whether it has.
     pub(super) fn restore_prepared_split(&mut self, split_entry: EntryId) -> bool {
+        if !self.data.is_complete() || split_entry.index <= self.applied.entry.index {
+            return false;
+        }
         let previous = EntryId { index: split_entry.index - 1, ..split_entry };
         let split = self.find_prepared_split(previous.index).filter(|_| self.raft.contains_entry(previous));
         let Some(split) = split else { return false };

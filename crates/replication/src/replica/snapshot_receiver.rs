@@ -68,7 +68,7 @@ impl Replica {
     /// Returns whether this replica must first apply a split, or the entry that spares it a full copy.
     pub(super) fn commit_offered_entries(&mut self, offer: &SnapshotOffer) -> bool {
         self.commit_known_splits(&offer.header.split_entries)
-            | self.commit_known_splits(offer.history_base.as_slice())
+            | offer.history_base.is_some_and(|entry| self.commit_held_entry(entry))
     }
 
     /// Returns the progress of earlier snapshots, if it is valid for this replica and its range.

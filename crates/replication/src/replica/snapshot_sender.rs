@@ -306,7 +306,7 @@ impl Replica {
         let Some(follower) = self.find_snapshot_follower(snapshot_id) else { return };
         follower.progress.delay_next_offer(context.now.monotonic + REFUSAL_BACKOFF);
         // A new leader that needs this follower for a quorum has no other way to learn of these commits.
-        committed_entries.iter().for_each(|&entry| _ = self.commit_known_splits(&[entry]));
+        committed_entries.iter().for_each(|&entry| _ = self.commit_held_entry(entry));
         self.end_snapshot(snapshot_id);
     }
 

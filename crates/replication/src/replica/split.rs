@@ -194,11 +194,17 @@ impl Replica {
     /// `split_entries` are committed. Returns whether this replica holds one that it has not applied yet; the
     /// next [`Replica::advance`] then applies it, if it is synced.
     pub(super) fn commit_known_splits(&mut self, split_entries: &[EntryId]) -> bool {
-        let applied_index = self.applied.entry.index;
-        let unapplied = split_entries.iter().filter(|entry| entry.index > applied_index);
+        split_entries
+            .iter()
+            .rev()
+            .any(|&entry| self.commit_held_entry(entry) || self.restore_prepared_split(entry))
+    }
+
+    /// Like [`Replica::commit_known_splits`] for a committed entry of any kind. That entry may have cancelled a prepared
+    /// split, so only the entry itself counts.
+    pub(super) fn commit_held_entry(&mut self, entry: EntryId) -> bool {
         self.data.is_complete()
-            && unapplied
-                .rev()
-                .any(|&entry| self.raft.commit_known_entry(entry) || self.restore_prepared_split(entry))
+            && entry.index > self.applied.entry.index
+            && self.raft.commit_known_entry(entry)
     }
 }

@@ -263,12 +263,8 @@ impl Standby {
             self.raise_term(context, term);
             self.binding = find_granted_epoch(context, leader).map(|epoch| Binding { leader, term, epoch });
             self.check_membership_at = context.now.monotonic + MEMBERSHIP_CHECK_INTERVAL;
-            let known_index = self.header.configuration.commit_index;
-            if let Some(configuration) =
-                append.configuration.take_if(|later| later.commit_index > known_index)
-            {
-                self.header.configuration = configuration;
-                self.write_header(context);
+            if let Some(configuration) = append.configuration.take() {
+                self.update_configuration(context, configuration);
             }
             matched_index = self.append_entries(context, bound, append);
         }
@@ -285,6 +281,20 @@ impl Standby {
                 || !self.archive.is_empty()
                     && (context.are_archives_full || context.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE),
         }
+    }
+
+    /// Each append with a split has a `configuration` that shows it, at any commit index. This standby may be the only member
+    /// outside the leader's zone to hold that split, and a rollback check that misses it takes the child for a new shard.
+    fn update_configuration(&mut self, context: &mut ReplicaContext, configuration: Configuration) {
+        let known = &mut self.header.configuration;
+        if configuration.commit_index > known.commit_index {
+            *known = configuration;
+        } else if configuration.unsplit_range.end < known.unsplit_range.end {
+            known.unsplit_range = configuration.unsplit_range;
+        } else {
+            return;
+        }
+        self.write_header(context);
     }
 
     /// See [`Replica::is_needed_for_quorum`].
@@ -511,5 +521,43 @@ impl Standby {
     fn send_body(&self, context: &mut ReplicaContext, to: ReplicaId, body: Body) {
         let (shard_id, from) = self.get_key();
         context.send_message(ShardMessage { shard_id, from, to, body });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use zonemeta_protocol::{DiskId, PositionRange};
+    use zonemeta_storage::memory::MemoryEngine;
+
+    use super::*;
+
+    /// The leader has sent the first configuration between the commit of the split's preparation and its application.
+    #[test]
+    fn report_split_that_arrives_without_a_later_commit_index() {
+        let (settings, view, map) = Default::default();
+        let engine = Arc::new(MemoryEngine::default());
+        let mut context = ReplicaContext::new(NodeId(4), DiskId(4), settings, engine, view, map, 0);
+        let build_configuration = |end| Configuration {
+            commit_index: 5,
+            generation: 1,
+            membership: Membership::default(),
+            unsplit_range: PositionRange { start: Position::default(), end: Position(vec![end].into()) },
+        };
+        let (shard_id, replica_id, configuration) = (ShardId(1), ReplicaId(4), build_configuration(9));
+        let header = StandbyHeader { shard_id, replica_id, configuration, is_removed: false };
+        let mut standby =
+            Standby::new(header, VoteState::default(), LogStore::default(), EntryArchive::default());
+        let append = StandbyAppend {
+            term: 2,
+            previous: EntryId { index: 5, term: 2 },
+            entries: Vec::new(),
+            commit_index: 5,
+            released_index: 5,
+            configuration: Some(build_configuration(3)),
+        };
+        standby.handle_append(&mut context, Bound::default(), ReplicaId(1), append);
+        assert_eq!(standby.build_voter_state(&context).configuration, Some(build_configuration(3)));
     }
 }
