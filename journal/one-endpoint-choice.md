@@ -53,7 +53,7 @@ Three alternating runs before and after, through one proxy with TLS, with the cl
 
 ## Limits
 
-- Python checks health on another connection than that of the read. Behind a load balancer, the check can reach a healthy server while the read's is lost. The read then moves at its attempt's timeout.
+- Python checks health on another connection than that of the read. Behind a load balancer, the check can reach a healthy server while the read's hangs. The read then [moves at its attempt's timeout](bugs/feed-read-waits-on-lost-connection.md).
 - The Rust client knows an endpoint's zone only if the map has its name or its IP address. Otherwise it can try both silent zones first.
 
 ## A lead that was no bug

@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import ctypes
 import json
+import math
 import os
 import random
 import select
 import socket
+import struct
 import threading
 import types
 from concurrent.futures import ThreadPoolExecutor
@@ -18,12 +21,14 @@ from test_async_retries import MockNode, schema  # noqa: F401
 
 import zonemeta
 from conftest import wait_until
+from zonemeta.connection_pool import read_response
 from zonemeta.errors import build_error
 from zonemeta.retry import Request, repeat_requests
 
 # Far above each expected duration, and below `WAIT_MS`.
 TIMEOUT_S = 25
 WAIT_MS = 60_000
+SO_ATTACH_FILTER, BPF_RETURN = 26, 6
 PAGE = {"changes": [], "cursor": "next", "resolved_time": "2026-01-01T00:00:00Z"}
 
 
@@ -264,3 +269,49 @@ def test_replace_silent_connections_to_the_only_endpoint(cluster, transport):
             wait_until(lambda: len(forwarder.connections) > 2 * 60)
         forwarder.dropped_connections = forwarder.connections.copy()
         assert any(is_served() for _ in range(20))
+
+
+def drop_packets(connection):
+    """Makes the kernel discard all that arrives on `connection`, without an acknowledgement."""
+    program = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
+    connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
+
+
+@pytest.mark.parametrize("is_lost_while_idle", [False, True])
+def test_repeat_a_waiting_read_whose_connection_is_lost_while_checks_pass(start_node, monkeypatch, is_lost_while_idle):
+    def answer_and_drop_connection(handler):
+        monkeypatch.setattr(Handler, "do_POST", answer_request)
+        if is_lost_while_idle:
+            handler.rfile.read(int(handler.headers["Content-Length"]))
+            handler.wfile.write(b'HTTP/1.1 200 OK\r\nContent-Length: 17\r\n\r\n{"partitions":[]}')
+        else:
+            handler.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+        drop_packets(handler.connection)
+        is_dropping.set()
+        has_ended.wait()
+
+    answer_request, is_dropping, has_ended = Handler.do_POST, threading.Event(), threading.Event()
+    monkeypatch.setattr(Handler, "do_POST", answer_and_drop_connection)
+    with ThreadPoolExecutor() as executor, zonemeta.Client([start_node().endpoint], timeout_s=TIMEOUT_S) as client:
+        try:
+            if is_lost_while_idle:
+                client.list_partitions("photos", max_count=1)
+                assert is_dropping.wait(TIMEOUT_S)
+            assert executor.submit(client.read_changes, "partition", wait_ms=WAIT_MS).result(TIMEOUT_S).cursor == "next"
+        finally:
+            has_ended.set()
+
+
+def test_disable_the_keepalive_before_a_connection_is_reused():
+    def check_attempt():
+        peer_connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+        return TIMEOUT_S
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as connection,
+        listener.accept()[0] as peer_connection,
+    ):
+        assert read_response(connection, math.inf, check_attempt).is_complete
+        assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE) == 0
+        assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 0

@@ -4,6 +4,7 @@ urllib3 took five times the processor time of the rest of a call, and libcurl re
 """
 
 import contextlib
+import errno
 import functools
 import math
 import os
@@ -23,11 +24,14 @@ from zonemeta.resolver import Peer
 RECEIVE_BYTES = 64 << 10
 MAX_RESPONSE_BYTES = 256 << 20
 CHECK_INTERVAL_S = 0.25
+KEEPALIVE_COUNT = 2
 CALL_ID_HEADER = "zonemeta-call-id"
 # Windows lacks `poll`, and `select` fails for high descriptors elsewhere.
 Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
 T = TypeVar("T")
+# Raises `OSError` to end the attempt. Returns the timeout for `set_keepalive`, or None if a lost connection may stay undetected.
+AttemptCheck = Callable[[], float | None]
 
 
 class ConnectError(OSError):
@@ -79,11 +83,11 @@ class ConnectionPool:
         body: bytes,
         timeout_s: float,
         connect_timeout_s: float = math.inf,
-        check_attempt: Callable[[], None] = lambda: None,
+        check_attempt: AttemptCheck = lambda: None,
     ) -> Response:
         """The response's body is truncated if the node closed the connection.
 
-        Calls `check_attempt`, which may raise `OSError`, after each `CHECK_INTERVAL_S` without a byte of the response.
+        Calls `check_attempt` after each `CHECK_INTERVAL_S` without a byte of the response.
         """
         return self._send_request(f"POST {path}", body, timeout_s, connect_timeout_s, check_attempt)
 
@@ -99,7 +103,7 @@ class ConnectionPool:
         body: bytes,
         timeout_s: float,
         connect_timeout_s: float,
-        check_attempt: Callable[[], None],
+        check_attempt: AttemptCheck,
     ) -> Response:
         deadline, pid, call_id = time.monotonic() + timeout_s, os.getpid(), os.urandom(8).hex()
         connection = self._take_idle_connection() or self._open_connection(min(timeout_s, connect_timeout_s))
@@ -203,22 +207,41 @@ def compute_remaining_time(deadline: float) -> float:
     return remaining_s
 
 
+def set_keepalive(connection: socket.socket, timeout_s: float) -> None:
+    """Makes the kernel end the connection after `timeout_s` without an acknowledgement. 0 restores the default."""
+    interval_s = max(round(timeout_s / (KEEPALIVE_COUNT + 1)), 1)
+    options = {"TCP_KEEPIDLE": interval_s, "TCP_KEEPINTVL": interval_s, "TCP_KEEPCNT": KEEPALIVE_COUNT}
+    # The kernel sends no probe while the request is unacknowledged.
+    options["TCP_USER_TIMEOUT"] = math.ceil(timeout_s * 1000)
+    for name, value in options.items():
+        # Only Linux has all of them.
+        with contextlib.suppress(AttributeError, OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, timeout_s > 0)
+
+
 def receive_chunk(connection: socket.socket, deadline: float, check_attempt: Callable[[], None]) -> bytes:
     while True:
         check_at = min(deadline, time.monotonic() + CHECK_INTERVAL_S)
         try:
             return run_socket_operation(connection, lambda: connection.recv(RECEIVE_BYTES), check_at)
-        except TimeoutError:
-            if check_at == deadline:
+        except TimeoutError as error:
+            if check_at == deadline or error.errno == errno.ETIMEDOUT:
                 raise
         check_attempt()
 
 
-def read_response(connection: socket.socket, deadline: float, check_attempt: Callable[[], None]) -> Response:
-    response, size_bytes = Response(), 0
+def read_response(connection: socket.socket, deadline: float, check_attempt: AttemptCheck) -> Response:
+    def check_connection() -> None:
+        nonlocal has_keepalive
+        if (timeout_s := check_attempt()) is not None and not has_keepalive:
+            has_keepalive = True
+            set_keepalive(connection, timeout_s)
+
+    response, size_bytes, has_keepalive = Response(), 0, False
     parser = httptools.HttpResponseParser(response)
     while not response.is_complete:
-        if not (chunk := receive_chunk(connection, deadline, check_attempt)):
+        if not (chunk := receive_chunk(connection, deadline, check_connection)):
             break
         if (size_bytes := size_bytes + len(chunk)) > MAX_RESPONSE_BYTES:
             raise OSError(f"the response exceeds {MAX_RESPONSE_BYTES} bytes")
@@ -226,5 +249,8 @@ def read_response(connection: socket.socket, deadline: float, check_attempt: Cal
             parser.feed_data(chunk)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
             raise OSError(f"the response is not HTTP: {error}") from error
+    # The connection's next request may be a write that cannot be repeated, which must outlast a short partition.
+    if has_keepalive and response.is_complete:
+        set_keepalive(connection, 0)
     response.status = parser.get_status_code()
     return response

@@ -18,6 +18,8 @@ from zonemeta.responses import decode_response
 
 # A node refuses a higher `timeout_ms`.
 MAX_ATTEMPT_TIMEOUT_S = 600
+# A long attempt ends if its connection acknowledges nothing for this multiple of `attempt_timeout_s`.
+KEEPALIVE_TIMEOUT_RATIO = 1.5
 
 
 def load_credentials(directory: Path) -> ssl.SSLContext:
@@ -75,8 +77,8 @@ class Transport:
 
     def _check_attempt(
         self, peer: Peer, sent_at: float, timeout_s: float, is_repeatable: bool, cancellation: threading.Event | None
-    ) -> None:
-        """Raises `OSError` if the attempt should stop waiting for its response."""
+    ) -> float | None:
+        """An `AttemptCheck`."""
         is_long = timeout_s > self._failover.attempt_timeout_s
         is_cancelled = (cancellation is not None and cancellation.is_set()) or (is_long and self._failover.is_closed)
         if is_long or is_cancelled:
@@ -85,3 +87,5 @@ class Transport:
             raise AttemptCancelled("the call is cancelled, or the client is closed")
         if is_repeatable and peer.replaced_at > sent_at:
             raise OSError("it has failed a health check")
+        # A health check uses another connection, which a load balancer may route to another server.
+        return KEEPALIVE_TIMEOUT_RATIO * self._failover.attempt_timeout_s if is_long and is_repeatable else None
