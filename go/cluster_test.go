@@ -1,8 +1,10 @@
 package zonemeta
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -75,6 +77,17 @@ func TestRunStreamedUnaryAndBatchOperations(t *testing.T) {
 	for _, invalid := range []*zonemetav1.PutObjectRequest{nil, buildPut("\xff"), buildPut(strings.Repeat("x", 5<<20)), buildPut(strings.Repeat("x", 4<<20-200))} {
 		requireEqual(t, getCode(client.PutObject(background, invalid)), "invalid_argument")
 	}
+}
+
+func TestVerifyTheHostNameAlthoughTheDialUsesAnAddress(t *testing.T) {
+	ip, port, _ := net.SplitHostPort(getVariable(t, "NODES")[0])
+	client := createClient(t, Config{Endpoints: []string{"other.invalid:" + port}, Credentials: getVariable(t, "CREDENTIALS")[0]})
+	client.invoker.endpoints.lookUpHost = func(context.Context, string) ([]string, error) { return []string{ip}, nil }
+	waitUntil(t, func() bool {
+		_, err := client.GetBucket(background, &zonemetav1.GetBucketRequest{Bucket: "photos", TimeoutMs: proto.Uint64(500)})
+		requireEqual(t, errors.Is(err, ErrRetryLater), true)
+		return strings.Contains(err.Error(), "x509: ")
+	})
 }
 
 // workload writes through one client, and checks each answer.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,7 +14,20 @@ import (
 // channel is a gRPC connection whose server has accepted its StreamCalls stream.
 type channel struct {
 	*grpc.ClientConn
-	stream grpc.ClientStream
+	stream        grpc.ClientStream
+	receivedBytes *atomic.Int64
+}
+
+// countingConn adds the size of each read to receivedBytes.
+type countingConn struct {
+	net.Conn
+	receivedBytes *atomic.Int64
+}
+
+func (conn countingConn) Read(buffer []byte) (int, error) {
+	size, err := conn.Conn.Read(buffer)
+	conn.receivedBytes.Add(int64(size))
+	return size, err
 }
 
 // dialEndpoint returns within AttemptTimeout. The stream ends with ctx.
@@ -33,7 +48,15 @@ func (pool *endpointPool) dialEndpoint(ctx context.Context, target *endpoint) (*
 
 func dialAddress(ctx context.Context, address string, security grpc.DialOption, timeout time.Duration) (*channel, error) {
 	callOptions := grpc.WithDefaultCallOptions(grpc.ForceCodec(bytesCodec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32))
-	connection, err := grpc.Dial(address, security, callOptions, grpc.WithNoProxy())
+	receivedBytes := new(atomic.Int64)
+	dialer := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		return countingConn{conn, receivedBytes}, nil
+	})
+	connection, err := grpc.Dial(address, security, callOptions, dialer, grpc.WithNoProxy())
 	if err != nil {
 		return nil, err
 	}
@@ -53,5 +76,5 @@ func dialAddress(ctx context.Context, address string, security grpc.DialOption, 
 		connection.Close()
 		return nil, err
 	}
-	return &channel{connection, stream}, nil
+	return &channel{connection, stream, receivedBytes}, nil
 }

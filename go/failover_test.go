@@ -5,6 +5,7 @@ import (
 	"net"
 	"sort"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,6 +36,8 @@ type faultyNode struct {
 	isIsolated atomic.Bool
 	// The numbers of open connections' streams, of requests so far, and of reads that wait.
 	streamCount, requestCount, waitingReadCount atomic.Int32
+	// Sets the size of each ChangePage.
+	cursorLength atomic.Int32
 }
 
 func (node *faultyNode) StreamCalls(stream zonemetav1.Metadata_StreamCallsServer) error {
@@ -64,7 +67,7 @@ func (node *faultyNode) ReadChanges(ctx context.Context, _ *zonemetav1.ReadChang
 		defer node.waitingReadCount.Add(-1)
 		<-ctx.Done()
 	}
-	return &zonemetav1.ChangePage{}, ctx.Err()
+	return &zonemetav1.ChangePage{Cursor: strings.Repeat("x", int(node.cursorLength.Load()))}, ctx.Err()
 }
 
 // GetUsage needs a timeout of a second.
@@ -266,4 +269,40 @@ func TestKeepAServingEndpointAfterAnAttemptWithAlmostNoTime(t *testing.T) {
 	nodes[0].isIsolated.Store(false)
 	requireSuccess(deleteKey(background, client, "key"))
 	requireEqual(t, nodes[1].requestCount.Load(), 0)
+}
+
+// startSlowForwarder returns an endpoint whose responses arrive at up to bytesPerSecond on each connection.
+func startSlowForwarder(t *testing.T, address string, bytesPerSecond int) string {
+	listener := requireSuccess(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	copyBytes := func(source, destination net.Conn, delayPerByte time.Duration) {
+		defer destination.Close()
+		for buffer := make([]byte, bytesPerSecond/100); ; {
+			size, err := source.Read(buffer)
+			if err != nil {
+				return
+			}
+			destination.Write(buffer[:size])
+			time.Sleep(time.Duration(size) * delayPerByte)
+		}
+	}
+	go func() {
+		for inbound, err := listener.Accept(); err == nil; inbound, err = listener.Accept() {
+			if outbound, err := net.Dial("tcp", address); err == nil {
+				go copyBytes(inbound, outbound, 0)
+				go copyBytes(outbound, inbound, time.Second/time.Duration(bytesPerSecond))
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestFinishAReadWhoseResponseDelaysTheHealthCheck(t *testing.T) {
+	nodes, endpoints := startFaultyNodes(t, 2)
+	for index, node := range nodes {
+		node.cursorLength.Store(40_000)
+		endpoints[index] = startSlowForwarder(t, endpoints[index], 10_000)
+	}
+	client := createClient(t, Config{Endpoints: endpoints})
+	requireEqual(t, readChanges(createCancelledContext(testTimeout/4), client), "")
 }

@@ -27,6 +27,22 @@ func (channel *channel) checkHealth(ctx context.Context) bool {
 	return (err == nil && bytes.Equal(response, servingResponse)) || status.Code(err) == codes.Unimplemented
 }
 
+// probeServer checks the health on a channel in use. The response may be queued behind a large one on a slow link, so a
+// check that times out while bytes arrive has not failed.
+func (channel *channel) probeServer(ctx context.Context, timeout time.Duration) (hasFailed, isSilent bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	receivedBytes := channel.receivedBytes.Load()
+	if channel.checkHealth(ctx) {
+		return false, false
+	} else if time.Now().Before(deadline) {
+		return true, false
+	}
+	isSilent = channel.receivedBytes.Load() == receivedBytes
+	return isSilent, isSilent
+}
+
 // checkEndpoint dials target for one check.
 func (pool *endpointPool) checkEndpoint(target *endpoint) bool {
 	ctx, cancel := context.WithTimeout(pool.ctx, pool.config.AttemptTimeout)
@@ -98,12 +114,10 @@ func (pool *endpointPool) getMonitorInterval() time.Duration {
 
 // replaceUnhealthyEndpoint leaves a server that is not ready only for one that is, because it may still serve.
 func (pool *endpointPool) replaceUnhealthyEndpoint(target *endpoint, connection *connection, startedAt time.Time) {
-	ctx, cancel := context.WithTimeout(connection.ctx, pool.config.AttemptTimeout*3/4)
-	defer cancel()
-	if connection.channel.checkHealth(ctx) {
+	hasFailed, isSilent := connection.channel.probeServer(connection.ctx, pool.config.AttemptTimeout*3/4)
+	if !hasFailed {
 		return
 	}
-	isSilent := ctx.Err() != nil
 	pool.mutex.Lock()
 	if target.servedAt.After(startedAt) || connection.hasFailed() {
 		pool.mutex.Unlock()
@@ -139,9 +153,7 @@ func (pool *endpointPool) replaceUnhealthyEndpoint(target *endpoint, connection 
 
 // abortSilentConnection checks again, because the server may only have been paused.
 func (pool *endpointPool) abortSilentConnection(connection *connection) {
-	ctx, cancel := context.WithTimeout(connection.ctx, pool.getMonitorInterval())
-	defer cancel()
-	if !connection.channel.checkHealth(ctx) && ctx.Err() != nil {
+	if _, isSilent := connection.channel.probeServer(connection.ctx, pool.getMonitorInterval()); isSilent {
 		connection.abortAttempts("only a new connection has answered a health check")
 	}
 }
