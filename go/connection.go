@@ -3,6 +3,7 @@ package zonemeta
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -33,7 +34,7 @@ type connection struct {
 	endpoint  *endpoint
 	name      string
 	createdAt time.Time
-	// Ends at the first failure.
+	// Ends at the first failure, or after drainAttempts with the last attempt.
 	ctx    context.Context
 	cancel context.CancelFunc
 	// Is closed once the server has accepted the stream, and channel is set.
@@ -41,6 +42,7 @@ type connection struct {
 	channel *channel
 	// Wakes the sender.
 	hasUnsentIDs chan struct{}
+	isDraining   atomic.Bool
 
 	mutex         sync.Mutex
 	failureReason string
@@ -54,7 +56,7 @@ type connection struct {
 	silentSince time.Time
 	// Whether an attempt has expired since the latest response. The silence then outlasts that attempt.
 	hasExpiredAttempt bool
-	// Whether the host no longer has the address.
+	// Whether it closes with its last attempt.
 	isRetired bool
 }
 
@@ -75,7 +77,7 @@ func startConnection(pool *endpointPool, endpoint *endpoint) *connection {
 }
 
 func (connection *connection) hasFailed() bool {
-	return connection.ctx.Err() != nil
+	return connection.isDraining.Load() || connection.ctx.Err() != nil
 }
 
 // startAttempt returns an attempt that finishes within timeout and the call's response margin.
@@ -166,7 +168,7 @@ func (connection *connection) expireAttempt(callID uint64) {
 	connection.mutex.Unlock()
 	// The other attempts then fail over at once.
 	if isSilent && isClosed(connection.opened) {
-		connection.abortAttempts("timed out")
+		connection.drainAttempts("timed out")
 	}
 }
 
@@ -188,21 +190,38 @@ func (connection *connection) closeWhenIdle() {
 	}
 }
 
+// drainAttempts is for a silent connection. A write that was sent and cannot be repeated keeps waiting, because the server
+// may only be paused.
+func (connection *connection) drainAttempts(reason string) {
+	connection.mutex.Lock()
+	connection.isDraining.Store(true)
+	connection.failAttempts(reason, func(attempt *attempt) bool { return !attempt.isSent || attempt.call.method.isRepeatable })
+	connection.mutex.Unlock()
+	connection.closeWhenIdle()
+}
+
 func (connection *connection) abortAttempts(reason string) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
-	if connection.failureReason == "" {
-		connection.failureReason = reason
-	}
 	connection.cancel()
+	connection.failAttempts(reason, func(*attempt) bool { return true })
+}
+
+// failAttempts requires the mutex. Every later attempt fails too.
+func (connection *connection) failAttempts(reason string, isSelected func(*attempt) bool) {
+	setDefault(&connection.failureReason, reason)
 	// The first failure decides whether the pool checks other endpoints, which it does only after a long wait.
 	oldestID := connection.nextCallID
-	for callID := range connection.attempts {
-		oldestID = getMinimum(oldestID, callID)
+	for callID, attempt := range connection.attempts {
+		if isSelected(attempt) {
+			oldestID = getMinimum(oldestID, callID)
+		}
 	}
 	connection.failAttempt(oldestID, connection.failureReason)
-	for callID := range connection.attempts {
-		connection.failAttempt(callID, connection.failureReason)
+	for callID, attempt := range connection.attempts {
+		if isSelected(attempt) {
+			connection.failAttempt(callID, connection.failureReason)
+		}
 	}
 }
 

@@ -306,3 +306,36 @@ func TestFinishAReadWhoseResponseDelaysTheHealthCheck(t *testing.T) {
 	client := createClient(t, Config{Endpoints: endpoints})
 	requireEqual(t, readChanges(createCancelledContext(testTimeout/4), client), "")
 }
+
+// pausedNode answers no call of a stream, and each bucket deletion once resumed is closed.
+type pausedNode struct {
+	mockNode
+	started, resumed chan struct{}
+}
+
+func (node *pausedNode) DeleteBucket(ctx context.Context, _ *zonemetav1.DeleteBucketRequest) (*zonemetav1.Empty, error) {
+	close(node.started)
+	select {
+	case <-node.resumed:
+	case <-ctx.Done():
+	}
+	return &zonemetav1.Empty{}, nil
+}
+
+func TestKeepABucketChangeWaitingWhenAnotherCallTimesOut(t *testing.T) {
+	node := &pausedNode{started: make(chan struct{}), resumed: make(chan struct{})}
+	node.script, node.requests = []string{"silence", "written"}, make(chan *zonemetav1.DeleteObjectRequest, 1000)
+	listener, server := requireSuccess(net.Listen("tcp", "127.0.0.1:0")), grpc.NewServer()
+	zonemetav1.RegisterMetadataServer(server, node)
+	go server.Serve(listener)
+	defer server.Stop()
+	client := createClient(t, Config{Endpoints: []string{listener.Addr().String()}, AttemptTimeout: 500 * time.Millisecond})
+	results := make(chan string, 1)
+	go func() { results <- getCode(client.DeleteBucket(background, &zonemetav1.DeleteBucketRequest{})) }()
+	<-node.started
+	_, silentConnection := client.invoker.endpoints.getConnection()
+	requireSuccess(deleteKey(background, client, "key"))
+	close(node.resumed)
+	requireEqual(t, <-results, "")
+	waitUntil(t, func() bool { return silentConnection.ctx.Err() != nil })
+}

@@ -154,7 +154,7 @@ func (pool *endpointPool) replaceUnhealthyEndpoint(target *endpoint, connection 
 // abortSilentConnection checks again, because the server may only have been paused.
 func (pool *endpointPool) abortSilentConnection(connection *connection) {
 	if _, isSilent := connection.channel.probeServer(connection.ctx, pool.getMonitorInterval()); isSilent {
-		connection.abortAttempts("only a new connection has answered a health check")
+		connection.drainAttempts("only a new connection has answered a health check")
 	}
 }
 
