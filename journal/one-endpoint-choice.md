@@ -59,3 +59,31 @@ Three alternating runs before and after, through one proxy with TLS, with the cl
 ## A lead that was no bug
 
 rclone 1.60 was slow on names with control characters. With 31 such files, its log showed that it fails to parse a listing without URL encoding, backs off, and asks again. With `--s3-list-url-encode=true`, it repeated nothing.
+
+## Independent test
+
+A model that did not write these changes tested them on three nodes with TLS. It found no lost write and no wrong answer. It found and fixed three other bugs:
+[large reads on slow links](bugs/go-health-check-aborts-large-read.md), [bucket changes during a pause](bugs/go-timeout-ends-bucket-change.md) and [lost connections of waiting reads](bugs/feed-read-waits-on-lost-connection.md).
+
+| Tried | Result |
+|---|---|
+| Go, Python and asyncio clients closed and cancelled at random during puts and bucket creations, with nodes paused for up to 3 s | In two runs with over 80,000 calls, each success was stored and no refused write was. Each unknown put had its request ID, and `get_outcome` agreed with the listing for the 3,000 that were looked up |
+| A host name that the certificate lacks, for an address that it has | Go and Python's three transports refuse it. Go now has `TestVerifyTheHostNameAlthoughTheDialUsesAnAddress` |
+| Go, with all addresses of a name replaced five times, while the old proxies were killed, paused or disconnected, or the name was absent for 3 s | None of 1,766 puts failed, nor did a waiting read. The longest gap was 4.5 s |
+| Bursts of 1,500 cancelled asyncio calls, half of them with the endpoint paused | The next writes succeeded. No permit, thread or descriptor leaked |
+| 200 forks beside waiting reads, most with the endpoint paused | Every child wrote and read its key |
+
+The median time of 3,000 sequential calls at one node, in µs, in three alternating runs on four cores of a shared machine. "After" includes the three fixes.
+
+| Call | Before | After |
+|---|--:|--:|
+| Go put; get | 644 to 689; 342 to 365 | 688 to 741; 362 to 385 |
+| Python put; get | 1,023 to 1,147; 613 to 706 | 1,055 to 1,092; 634 to 679 |
+
+The ranges overlap, and three runs do not exclude a cost of a few percent.
+
+**The replaced tests.** Those of Go, the signals and the busy executor keep their triggers. Those of cancelled calls and hung endpoints now wait 25 s or more, where the old ones waited about 10 s.
+`tools/failover` has that limit for cancelled calls, and 50 or more hung endpoints cannot be passed one by one in that time. The two tests of a new Rust client check its order of nodes, and no longer count failed commands.
+The rollout [has a test on real proxies again](bugs/proxy-rollout-outlives-dns-cache.md).
+
+**Not tried.** In Go, a short call that times out behind a large response on a slow link should still end that response, by reading.

@@ -45,3 +45,5 @@ Only ignoring the second proxy would serve that client, and no rule can do so sa
 The rule therefore stays, and `use_no_other_cluster_from_client_whose_own_proxy_has_reached_no_node` has the second execution. A certificate from 0.4.0, or `--cluster-id` at the proxy or the client, tells them apart.
 With `--cluster-id` at the second proxy and no other change, the script passed: the first put after the restart succeeded, as did all 8,303 of the rolling restart.
 `test_s3_proxies.py` and `check_rolling_restart.py` in `examples/s3-gateway/tests` have its two cases.
+
+A model that did not write this argument checked it by reading, and agrees: the client cannot tell the two executions apart, and the test asserts the second. The original script is not fixed, and such a client needs a cluster ID.

@@ -9,3 +9,5 @@
 **Fix.** It runs them while it is not ready, once such a client has connected. Constant pings from every node would load a large cluster, and readiness alone would refuse clients during a rebuild.
 
 **Tests.** The rows with `credential-web` of `tools/failover`.
+
+**Independent test.** The first native connection to a node that had been cut off for 8 s put a key in 2.1 s, and later commands in 0.1 s. With two of three nodes lost, a named administrator ran `status` and `admin recover`.
