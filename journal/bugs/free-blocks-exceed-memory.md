@@ -9,7 +9,7 @@ The rest were free blocks. mimalloc keeps those of 10 to 80 KiB in pages of 512 
 
 **Fix** ([`purging_allocator.rs`](../../crates/server/src/system/purging_allocator.rs)). Below a limit of 256 MiB, freeing such a block discards its pages, and a thread caches 1 MiB of small blocks.
 
-Each row is one run of `tools/promise_check --only faults --nodes 3 --rate 400 --memory-mib 128 --slice 0 6` on busy cores. All but the first were stopped early, and their figures are samples of `VmHWM`.
+Each row is one run of `tools/promise_check --only faults --nodes 3 --rate 400 --memory-mib 128 --slice 0 6` on busy cores. The figures of all but the first and the last are samples from part of a run.
 
 | Variant | Peak, MiB |
 |---|--:|
@@ -20,11 +20,12 @@ Each row is one run of `tools/promise_check --only faults --nodes 3 --rate 400 -
 | No profiler; the small cache, and `mi_collect` in the job pools every 100 ms | 130 |
 | That, and the purge | 109 |
 | Kept: the small cache and the purge, in `--slice 0 3` at over 200 shards | 127 |
+| The same in a complete run, which ended with 257 shards | 129 |
 
 The collection was not kept, and its gain beside the purge was not measured.
 
 **Cost.** In concurrent runs, two nodes with the purge used 9% less and 9% more processor time than their counterparts. Larger nodes only compare each freed block's size.
 
-**Open.** No complete run has confirmed the limit, and the last row leaves no margin.
+**Open.** The last run still exceeds the limit by 1 MiB, and had no other violation. It takes ten minutes, so no test in the suite shows that.
 
 **Test.** `release_a_freed_block_and_keep_the_contents_of_its_neighbors`.

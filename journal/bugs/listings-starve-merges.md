@@ -16,8 +16,8 @@ Each further run made the listings slower.
 | Raising the merge thread's priority while it is behind | That needs `CAP_SYS_NICE` |
 | Limiting the pool at any high load | It would slow listings while no merge needs the time |
 
-**Result.** In one run, every put of the other buckets succeeded, the longest wait of a shard was 0.9 s, and partitions had at most 45 runs.
+**Result.** In two runs, 100.0% of the other buckets' puts succeeded, the longest wait of a shard was 0.9 s, and partitions had at most 47 runs.
 
-**Cost.** That run served 350 listings/s instead of 727, with a heap profiler linked in. If a slow disk causes the pressure, reads are limited too, although that frees nothing that merges need.
+**Cost.** One of them served 496 listings/s instead of 727. The other had a heap profiler linked in, and served 350. If a slow disk causes the pressure, reads are limited too, although that frees nothing that merges need.
 
 **Test.** `reduce_the_share_of_all_threads_as_write_pressure_rises` covers the rule. The run on real processes takes 75 s on four idle cores, and is not in the suite.

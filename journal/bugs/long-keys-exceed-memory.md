@@ -16,15 +16,16 @@ Blocks that end on time save a credit, so an occasional long fence changes nothi
 | Blocks above 64 KiB | A waiting cursor truncates them, and would read one again for each row |
 | Shortened fences in memory, or an index that is read on demand | It would also shrink existing tables, but every estimate, damaged span and lookup relies on an exact index that cannot fail |
 
-**Result.** The same script leaves 53 to 56 MiB, and 22 after a restart. Keys of 40 bytes had 53 and 19. Indexes and filters now take these shares of the data:
+**Result.** The same script leaves 53 to 56 MiB, and 22 after a restart. Keys of 40 bytes had 53 and 19. Indexes and filters take these shares of the data:
 
-| Shared prefix | Rows per prefix | Value | Share |
-|--:|--:|--:|--:|
-| 1,000 bytes | 3 | 700 bytes | 0.47% |
-| 1,000 bytes | 20 | 700 bytes | 0.39% |
-| 1,000 bytes | 2 | 6,000 bytes | 0.14% |
-| 200 bytes | 10 | 700 bytes | 0.39% |
-| 1,000 bytes | 100 or 2,000 | 700 bytes | 1.94% |
+| Shared prefix | Rows per prefix | Value | Before | After |
+|--:|--:|--:|--:|--:|
+| 1,000 bytes | 3 | 700 bytes | 22.94% | 0.47% |
+| 1,000 bytes | 20 | 700 bytes | 6.21% | 0.39% |
+| 1,000 bytes | 2 | 6,000 bytes | 7.31% | 0.14% |
+| 200 bytes | 10 | 700 bytes | 2.96% | 0.39% |
+| 1,000 bytes | 100 | 700 bytes | 2.78% | 1.94% |
+| 1,000 bytes | 2,000 | 700 bytes | 1.97% | 1.94% |
 
 Ten times the script's size needs 27 GiB of disk, and was not run. Indexes and filters still grow with the data, to about 44 MiB at that size by the first row.
 

@@ -18,7 +18,7 @@
 **Rejected.** Creating only the snapshot later. A page's commit stamp, its holds and its deleted buckets must be of the same instant as its rows, so a backup or a garbage listing would have been wrong.
 Counting retired buffers as write pressure would have let a scan stop writes.
 
-**Result.** The same script peaks at 71 to 74 MiB.
+**Result.** The same script peaks at 71 to 74 MiB. With ten times its records and its scans, it peaks at 70.
 
 **Cost.** An invalid scan is refused only when its wait ends.
 
