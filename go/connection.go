@@ -10,6 +10,10 @@ import (
 	"google.golang.org/grpc/metadata"
 )
 
+// A connection that has received this many bytes during an attempt is not silent: on a slow link, one large response
+// delays all others. It exceeds the responses to health checks.
+const minBusyBytes = 4 << 10
+
 type attempt struct {
 	call      *call
 	callID    uint64
@@ -25,6 +29,8 @@ type attempt struct {
 	err    *Error
 	// The connection's mutex guards these.
 	isSent, isAbandoned bool
+	// The channel's receivedBytes when it was sent.
+	receivedBytes int64
 }
 
 // connection carries the attempts for one endpoint, and reports their results to the pool. After its first failure, it
@@ -163,6 +169,9 @@ func (connection *connection) expireAttempt(callID uint64) {
 	connection.mutex.Lock()
 	attempt := connection.attempts[callID]
 	isSilent := attempt != nil && !connection.pool.isTooShort(attempt) && time.Since(connection.silentSince) >= connection.pool.config.AttemptTimeout/2
+	if isSilent && attempt.isSent {
+		isSilent = connection.channel.receivedBytes.Load()-attempt.receivedBytes < minBusyBytes
+	}
 	connection.hasExpiredAttempt = connection.hasExpiredAttempt || (attempt != nil && attempt.isSent)
 	connection.failAttempt(callID, "timed out")
 	connection.mutex.Unlock()
@@ -295,7 +304,7 @@ func (connection *connection) markAsSent(callID uint64) *attempt {
 		connection.removeAttempt(attempt)
 		return nil
 	}
-	attempt.isSent = true
+	attempt.isSent, attempt.receivedBytes = true, connection.channel.receivedBytes.Load()
 	return attempt
 }
 

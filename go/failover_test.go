@@ -307,6 +307,20 @@ func TestFinishAReadWhoseResponseDelaysTheHealthCheck(t *testing.T) {
 	requireEqual(t, readChanges(createCancelledContext(testTimeout/4), client), "")
 }
 
+func TestFinishAReadWhoseResponseDelaysOtherCalls(t *testing.T) {
+	nodes, endpoints := startFaultyNodes(t, 1)
+	nodes[0].cursorLength.Store(40_000)
+	client := createClient(t, Config{Endpoints: []string{startSlowForwarder(t, endpoints[0], 10_000)}})
+	ctx, cancel := context.WithCancel(createCancelledContext(testTimeout / 4))
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil {
+			deleteKey(ctx, client, "key")
+		}
+	}()
+	requireEqual(t, readChanges(ctx, client), "")
+}
+
 // pausedNode answers no call of a stream, and each bucket deletion once resumed is closed.
 type pausedNode struct {
 	mockNode

@@ -85,5 +85,3 @@ The ranges overlap, and three runs do not exclude a cost of a few percent.
 **The replaced tests.** Those of Go, the signals and the busy executor keep their triggers. Those of cancelled calls and hung endpoints now wait 25 s or more, where the old ones waited about 10 s.
 `tools/failover` has that limit for cancelled calls, and 50 or more hung endpoints cannot be passed one by one in that time. The two tests of a new Rust client check its order of nodes, and no longer count failed commands.
 The rollout [has a test on real proxies again](bugs/proxy-rollout-outlives-dns-cache.md).
-
-**Not tried.** In Go, a short call that times out behind a large response on a slow link should still end that response, by reading.

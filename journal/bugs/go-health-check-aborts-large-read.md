@@ -17,4 +17,7 @@
 
 **Elsewhere.** Python checks on another connection, and only while no byte arrives. It finished each of these reads in one attempt's time.
 
-**Tests.** `TestFinishAReadWhoseResponseDelaysTheHealthCheck`, which fails without the fix.
+An older form: a get that timed out behind the page closed the connection as silent. At 0.7 Mbit/s with a queue of 1.5 to 2.1 s, 2 of 6 reads beside gets failed. None of 6 did once a connection that had received 4 KiB during the attempt no longer counted as silent.
+Counting any byte was wrong, because the responses to health checks then hid a silent stream.
+
+**Tests.** `TestFinishAReadWhoseResponseDelaysTheHealthCheck` and `TestFinishAReadWhoseResponseDelaysOtherCalls`. Each fails without its fix.
