@@ -84,6 +84,11 @@ impl DiskHistory {
         self.0.last().copied()
     }
 
+    /// Iterates over the nonces of the incarnations before the latest, newest first.
+    pub(crate) fn iter_ancestor_nonces(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().rev().skip(1).map(|start| start.incarnation.nonce)
+    }
+
     /// Returns the incarnation that the next start will remove.
     pub(crate) fn find_next_eviction(&self) -> Option<Incarnation> {
         (self.0.len() == MAX_HISTORY_LENGTH).then(|| self.0[0].incarnation)

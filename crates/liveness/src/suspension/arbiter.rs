@@ -11,7 +11,7 @@ use super::SuspensionKey;
 /// A suspension that more incarnations have asked about gets no audit.
 const MAX_ASKER_COUNT: usize = 32;
 
-/// The incarnations to which an arbiter has confirmed a suspension, each as its node and nonce.
+/// The incarnations to which an arbiter has confirmed a suspension, each as its node and nonce. One stands for its ancestors.
 pub(super) type Askers = BTreeSet<(NodeId, u64)>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +87,21 @@ impl Arbiter {
         }
     }
 
+    /// Answers a query. The asker replaces its ancestors in the audit, because a disk that records it records them too.
+    pub fn confirm_suspension(
+        &mut self,
+        asker: (NodeId, u64),
+        key: SuspensionKey,
+        ancestor_nonces: &[u64],
+    ) -> Verdict {
+        let holding =
+            self.holdings.get_mut(&key.get_slot()).filter(|held| held.key == key && !held.is_revoked);
+        if let Some(askers) = holding.and_then(|holding| holding.askers.as_mut()) {
+            askers.retain(|(node_id, nonce)| *node_id != asker.0 || !ancestor_nonces.contains(nonce));
+        }
+        self.handle_action(asker, key, Action::Query)
+    }
+
     /// Revokes the suspension. Returns `None` unless this process knows all to whom this node has confirmed it.
     pub fn audit_suspension(&mut self, asker: (NodeId, u64), key: SuspensionKey) -> Option<Askers> {
         let holding = self.holdings.get(&key.get_slot()).filter(|held| held.key == key)?;
@@ -132,6 +147,23 @@ mod tests {
             arbiter.handle_action(ASKER, key, Action::Hold { token: 40 }),
             Verdict::NotHeld { token: 41 }
         );
+    }
+
+    #[test]
+    fn replace_only_ancestors_of_a_confirmed_asker() {
+        let key = SuspensionKey { node_id: NodeId(1), peer_id: NodeId(2), id: 7 };
+        let (copy, peer) = ((NodeId(1), 1000), (NodeId(2), 5));
+        let mut arbiter = Arbiter::new(40);
+        arbiter.handle_action(ASKER, key, Action::FirstHold { token: 40 });
+        arbiter.confirm_suspension(peer, key, &[]);
+        arbiter.confirm_suspension(copy, key, &[ASKER.1]);
+        for nonce in 6..=100 {
+            assert_eq!(arbiter.confirm_suspension((NodeId(1), nonce), key, &[nonce - 1]), Verdict::Held);
+        }
+        let expected = Some([(NodeId(1), 100), copy, peer].into());
+        assert_eq!(arbiter.audit_suspension(ASKER, key), expected);
+        assert_ne!(arbiter.confirm_suspension((NodeId(1), 1001), key, &[copy.1]), Verdict::Held);
+        assert_eq!(arbiter.audit_suspension(ASKER, key), expected);
     }
 
     #[test]

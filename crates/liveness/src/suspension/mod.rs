@@ -39,6 +39,8 @@ const SILENCE_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_mul(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(150);
 /// Bounds the messages that wait for a hung log.
 const MAX_QUEUED_MESSAGE_COUNT: usize = 4096;
+/// A confirmation request names more ancestors than the parent, which may have exited before it reached an arbiter.
+const MAX_ANCESTOR_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SuspensionKey {
@@ -97,7 +99,7 @@ pub struct ArbitrationMessage {
 
 impl ArbitrationMessage {
     pub fn is_query(&self) -> bool {
-        matches!(self.body, Body::Request(Action::Query) | Body::ConfirmationRequest(_))
+        matches!(self.body, Body::Request(Action::Query) | Body::ConfirmationRequest(..))
     }
 
     /// Returns a message with the incarnations that the sender knows. Requires [`Feature::IncarnationReports`].
@@ -129,8 +131,9 @@ enum Body {
     /// Revokes the suspension too. Requires [`Feature::BootMarker`].
     AuditRequest,
     AuditReport(Askers),
-    /// A query from an incarnation that will rely on the answer. Requires [`Feature::IncarnationReports`].
-    ConfirmationRequest(Incarnation),
+    /// A query from an incarnation that will rely on the answer, with the nonces of its latest ancestors. Requires
+    /// [`Feature::IncarnationReports`].
+    ConfirmationRequest(Incarnation, Vec<u64>),
     /// Replaces [`Verdict::Revoked`] if the arbiter has confirmed the suspension to these incarnations.
     RevocationReport(Vec<(NodeId, Incarnation)>),
     Restarts(Vec<(NodeId, Incarnation)>),
@@ -319,7 +322,10 @@ impl Suspensions {
 
     fn build_confirmation_request(&self) -> Body {
         let start = self.history.get_latest_start().filter(|_| self.has_incarnation_reports);
-        start.map_or(Body::Request(Action::Query), |start| Body::ConfirmationRequest(start.incarnation))
+        start.map_or(Body::Request(Action::Query), |start| {
+            let ancestor_nonces = self.history.iter_ancestor_nonces().take(MAX_ANCESTOR_COUNT);
+            Body::ConfirmationRequest(start.incarnation, ancestor_nonces.collect())
+        })
     }
 
     pub fn handle_message(&mut self, now: MonotonicTime, from: NodeId, message: ArbitrationMessage) {
@@ -333,8 +339,8 @@ impl Suspensions {
                     .map_or(Body::Response(verdict), Body::RevocationReport);
                 self.send_message(from, key, nonce, body);
             }
-            Body::ConfirmationRequest(incarnation) => {
-                let verdict = self.arbiter.handle_action((from, nonce), key, Action::Query);
+            Body::ConfirmationRequest(incarnation, ancestor_nonces) => {
+                let verdict = self.arbiter.confirm_suspension((from, nonce), key, &ancestor_nonces);
                 if verdict == Verdict::Held && self.has_incarnation_reports {
                     self.confirmations.record_confirmation(Confirmation { key, node_id: from, incarnation });
                 }

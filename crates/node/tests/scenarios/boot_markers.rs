@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zonemeta_protocol::NodeId;
+use zonemeta_protocol::{NodeId, WIRE_VERSION};
 
 use crate::harness::*;
 use crate::moves::start_move;
@@ -116,6 +116,51 @@ fn serve_when_zone_is_lost_during_crash_loop() {
         assert!(cluster.find_leader(SHARD).is_some(), "has_spares={has_spares}, downtime={downtime:?}");
         assert_writable_within(&mut cluster, SECOND, 2);
     }
+}
+
+/// One voter's process is down during `start_count` starts of another, which has been down for `initial_downtime` by then.
+/// The former returns, and the third voter's zone is lost.
+fn lose_zone_after_voter_returns_during_crash_loop(
+    cluster_version: u32,
+    initial_downtime: Duration,
+    start_count: u32,
+) {
+    let (mut cluster, [returning, restarted, lost]) =
+        Cluster::start_with(0, |settings| settings.initial_cluster_version = cluster_version);
+    let spares = [returning, restarted, lost].map(|node_id| cluster.add_node(node_id));
+    cluster.put_values(SHARD, 5, 1);
+    cluster.run_for(2 * SECOND);
+    if !initial_downtime.is_zero() {
+        cluster[restarted].kill_process();
+        cluster.run_for(initial_downtime);
+    }
+    cluster[returning].kill_process();
+    cluster.run_for(6 * SECOND);
+    (0..start_count).for_each(|_| run_crash_loop(&mut cluster, restarted, 1, STEP));
+    cluster[returning].power_on();
+    run_crash_loop(&mut cluster, restarted, 10, STEP);
+    power_off_nodes(&mut cluster, &[lost, spares[2]]);
+    run_crash_loop(&mut cluster, restarted, 5, STEP);
+    cluster.run_for(10 * SECOND);
+    let parameters = (initial_downtime, start_count);
+    assert!(cluster.find_leader(SHARD).is_some(), "the shard has no leader: parameters={parameters:?}");
+    assert_writable_within(&mut cluster, SECOND, 2);
+}
+
+/// After an initial downtime, the returning voter has suspended the link. Otherwise the restarted one has.
+#[test]
+fn serve_when_voter_returns_during_crash_loop() {
+    for start_count in [5, 25, 45, 300] {
+        for initial_downtime in [Duration::ZERO, 3 * SECOND] {
+            lose_zone_after_voter_returns_during_crash_loop(WIRE_VERSION, initial_downtime, start_count);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the shard has no leader")]
+fn known_issue_wait_when_voter_returns_during_crash_loop_at_cluster_version_7() {
+    lose_zone_after_voter_returns_during_crash_loop(7, Duration::ZERO, 45);
 }
 
 #[test]
