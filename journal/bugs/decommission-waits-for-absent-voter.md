@@ -27,3 +27,19 @@ A second field in the descriptor would have changed a stored format, and every r
 **Cost.** Cluster version 8, and one field in the reports. If no node has space for the copy, the command waits, because a shard would lose its third copy.
 
 **Tests.** `replace_extra_copies_of_decommissioning_node_before_dropping_them` and `retain_replaced_extra_copy_until_its_replacement_is_complete`.
+
+## An independent model-run test
+
+Each run lost a zone, decommissioned a node with third copies, and added a fault during their replacement. Puts and gets ran throughout, and found no stale or lost version.
+Every shard accepted a put within 1 s of the check after the fault, and `admin verify` passed once the zone had returned.
+
+| Nodes | Fault | The decommission |
+|--:|---|---|
+| 9 | The decommissioned node was killed, or the zone returned, or eight crashes hit it, the target and the leader | Ended |
+| 12 | The shard's follower was killed | Ended |
+| 9 | The target was killed, and was the only other node for standbys | Moved every replica, and named the standbys |
+| 6 | The shard's leader was killed | Named the third copies, for which no node remained |
+| 6 | The target was killed, and then decommissioned instead | [Waited without a cause](failed-replacement-blocks-decommission.md) |
+
+The changed tests are as strict as before. The standby test keeps its three assertions, and the case that it dropped required the bug.
+`keep_extra_copies_of_live_node_until_its_decommission_loses_no_third_copy` has the same body below cluster version 8, and its counterpart requires a third copy in every round.

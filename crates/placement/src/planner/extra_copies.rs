@@ -1,7 +1,7 @@
 //! Places a shard's third copy in a surviving zone while its own zone has no node for it.
 
 use rustc_hash::FxHashSet;
-use zonemeta_protocol::{ChangeReason, NodeMode, ShardChange};
+use zonemeta_protocol::{ChangeReason, NodeId, NodeMode, ShardChange};
 
 use super::cluster::{Cluster, Shard};
 use super::divide_or_zero;
@@ -82,7 +82,23 @@ pub fn replace_extra_copies(cluster: &Cluster, replicas: &mut Replicas, plan: &m
             let copies = copies.get_or_insert_with(|| ExtraCopies::new(cluster));
             copies.place_copy(shard_index, ChangeReason::Decommission, replicas, plan);
         }
+        // Has no effect if another node has just been chosen.
+        if let Some(node_id) = find_copy_to_restore(cluster, shard) {
+            let change = ShardChange::SetExtraCopy(Some(node_id));
+            plan.add_change(shard_index, change, ChangeReason::Decommission);
+        }
     }
+}
+
+/// Returns the node of the retained copy if the target of its replacement is being decommissioned, which waits until the
+/// descriptor names another.
+fn find_copy_to_restore(cluster: &Cluster, shard: &Shard) -> Option<NodeId> {
+    let target = &cluster.nodes[cluster.find_node(shard.descriptor.extra_copy?)?];
+    shard.load?.retained_copy.filter(|&node_id| {
+        target.state.mode == NodeMode::Decommissioning
+            && is_replacement_in_progress(cluster, shard)
+            && !shard.descriptor.has_replica_on(node_id)
+    })
 }
 
 /// The extra copies that give way to the second voter of another shard: those of shards with two live voters.

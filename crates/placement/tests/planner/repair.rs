@@ -291,6 +291,29 @@ fn keep_retained_copy_if_target_of_its_replacement_fails() {
     }
 }
 
+/// No other node can take the copy, or repair is paused.
+#[test]
+fn restore_retained_copy_if_failed_target_of_its_replacement_is_decommissioned() {
+    for (zone_size, max_copies_per_node) in [(2, 1000), (4, 0)] {
+        let mut model = Model::new([zone_size; 3], 16, 3);
+        model.stop_nodes(&model.list_zone(0));
+        model.run_rounds(1_000);
+        let shard = model.input.map.shards[0].clone();
+        let find_spare =
+            |zone| model.list_zone(zone).into_iter().find(|id| !shard.nodes.contains(id)).unwrap();
+        let [retained, target] = [1, 2].map(find_spare);
+        model.set_modes(&[target], NodeMode::Decommissioning);
+        model.update_descriptor(shard.id).extra_copy = Some(target);
+        model.get_node(target).health = NodeHealth::Down(Duration::from_secs(20));
+        model.input.settings.max_copies_per_node = max_copies_per_node;
+        let load = model.input.loads.get_mut(&shard.id).unwrap();
+        (load.retained_copy, load.is_extra_copy_complete) = (Some(retained), false);
+        let change = plan_changes(&model.input).into_iter().find(|change| change.shard_id == shard.id);
+        let expected = PlannedAction::Change(ShardChange::SetExtraCopy(Some(retained)));
+        assert_eq!(change.map(|change| change.action), Some(expected), "zone_size={zone_size}");
+    }
+}
+
 /// Before cluster version 8, a leader would drop the replaced copy at once.
 #[test]
 fn keep_extra_copies_of_live_node_until_its_decommission_loses_no_third_copy() {
