@@ -30,3 +30,11 @@ administrator fork the cluster in Y. The same holds for a controller that waits 
 | A server stores its copy | After a reboot, no clock shows its age. After a restart of the process one does, but a restarted server promises to accept nothing until it has read the controller's state |
 | `revoke` waits for every server | It would not return while a zone is down |
 | A majority of all nodes acknowledges a revocation, and renews the copies | It would serve tenants when two of the controller's voters fail in a large cluster, but not X. It needs a second quorum protocol, with its own membership. Not built |
+
+## An independent model-run test
+
+| Run on real processes | Result |
+|---|---|
+| Two revocations and a narrowing update, while servers without a named caller were idle, paused, or cut off from the controller's leader | 10 s later each server, a proxy too, refused its first request under an old grant, and served an unchanged credential |
+| One node of this release in a cluster of 0.3.0, which has no named credentials | Its reads caused no log line on any node |
+| 32 first callers at once, with 606 nodes registered | [Some were served after a revocation](first-callers-use-prefetched-credentials.md) |

@@ -71,7 +71,7 @@ impl Snapshot {
 pub struct CredentialDirectory {
     snapshot: ArcSwap<Snapshot>,
     sync_request: Notify,
-    /// Whether a caller has had a name, so that the copy is read every [`SYNC_INTERVAL`].
+    /// Whether a read has ended since a caller had a name. The copy is then read every [`SYNC_INTERVAL`].
     is_following: AtomicBool,
     /// The start of the latest read that has ended, with or without success.
     attempted_at: watch::Sender<MonotonicTime>,
@@ -83,7 +83,6 @@ impl CredentialDirectory {
     /// Never returns. No caller may be able to exhaust the limits of `client`.
     pub async fn follow_controller(&self, client: Client) {
         self.prefetch_credentials(&client).await;
-        self.is_following.store(true, Ordering::Relaxed);
         let mut has_failed = false;
         loop {
             let started_at = read_monotonic_clock();
@@ -101,6 +100,7 @@ impl CredentialDirectory {
                 }
                 _ => {}
             }
+            self.is_following.store(true, Ordering::Release);
             self.attempted_at.send_replace(started_at);
             let interval = if has_failed { SYNC_INTERVAL / 4 } else { SYNC_INTERVAL };
             tokio::time::sleep(MIN_SYNC_INTERVAL).await;
@@ -153,10 +153,10 @@ impl CredentialDirectory {
     }
 
     /// Waits for a new read unless the copy can decide on `name`, so that a credential works as soon as it is issued.
-    /// The first caller always waits, because a prefetched copy can be older than [`SYNC_INTERVAL`].
+    /// The first callers always wait, because a prefetched copy can be older than [`SYNC_INTERVAL`].
     pub(super) async fn prepare_credential(&self, name: &str) {
         let now = read_monotonic_clock();
-        let is_first = !self.is_following.load(Ordering::Relaxed);
+        let is_first = !self.is_following.load(Ordering::Acquire);
         if is_first || !self.is_revoked(name) && self.find_grant(name).is_err() {
             let mut attempted_at = self.attempted_at.subscribe();
             self.sync_request.notify_one();
@@ -196,6 +196,9 @@ pub(super) fn build_reply_error() -> Error {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
     use zonemeta_protocol::CredentialRole;
 
     use super::*;
@@ -234,6 +237,24 @@ mod tests {
         assert_eq!(find_error(&snapshot, "unknown", 0), Some(ErrorCode::PermissionDenied));
         assert_eq!(find_error(&snapshot, "unknown", 10_000), Some(ErrorCode::RetryLater));
         assert_eq!(find_error(&snapshot, "old", 10_000), Some(ErrorCode::PermissionDenied));
+    }
+
+    /// The controller never answers, and the prefetched copy has the credential.
+    #[tokio::test]
+    async fn delay_every_caller_until_a_read_has_followed_the_prefetch() {
+        let controller = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoints = vec![controller.local_addr().unwrap().to_string()];
+        let client = Client::new(zonemeta_client::ClientConfig::new(endpoints)).unwrap();
+        let (directory, mut snapshot) = (CredentialDirectory::default(), Snapshot::default());
+        snapshot.apply_changes(build_changes(0, 1, "web", false), read_monotonic_clock());
+        directory.snapshot.store(Arc::new(snapshot));
+        let mut follower = pin!(directory.follow_controller(client));
+        let mut context = Context::from_waker(Waker::noop());
+        for caller_index in 0..2 {
+            let preparation = pin!(directory.prepare_credential("web")).poll(&mut context);
+            assert!(preparation.is_pending(), "caller_index={caller_index}");
+            assert!(follower.as_mut().poll(&mut context).is_pending());
+        }
     }
 
     #[test]
