@@ -27,3 +27,7 @@ The question was whether a run that breaks a promise can pass because of it. The
 | The upgrade check drops `is_marker_deleted`, and stops reusing relocated locations (`52055146`) | The previous release's model knows neither documented change. The reuse continues through both rounds of upgrade and rollback, and the current checker covers the field and the refusal |
 | The final wait for expiry adds the leaders' own lag | It excuses no wrong answer, and the lag is bounded by the time until the faults ended. Within that bound it cannot find a clock that loses time, so that rests on the scenario tests of `lifecycle.rs`. It is the weakest check here |
 | Expected failures on real processes are not strict, and skip if their setup fails | They assert no promise. A skip hides only that an issue's test no longer shows it |
+
+## A check of the narrowed exemptions
+
+Another model read the three changes. Each new condition implies the old one, so no run passes that failed before.

@@ -9,3 +9,6 @@
 **Fix** ([`outage.rs`](../../crates/simulator/src/outage.rs)). It reads both lists. The condition for a waiver is unchanged: the arbiter has left the map, and it or the node may have been absent then.
 
 **Test.** That seed failed before the change, and passed after it with two waivers.
+
+**An independent model's check,** by reading, found no wait that this newly excuses beyond the known issue. A node's status has the same list, and `status` shows its arbiter unless that is live,
+while the simulated operator waives only one that is switched off. The new entries count only for a removed arbiter that it or the node was absent for, and never through the rule for unavailable shards.

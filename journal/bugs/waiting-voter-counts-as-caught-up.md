@@ -10,3 +10,5 @@ An independent model-run test of the operator's tools found it by reading, and s
 - **Elsewhere.** A leader whose own link had resumed still counted a voter that waited for the third, until it had missed 128 KiB to 2 MiB of
   entries. A voter now counts only once it has answered since its node's latest start, which takes a complete rollback check.
 - **Tests.** `count_live_voter_behind_suspended_link_as_not_caught_up` and `count_voter_in_its_rollback_check_as_not_caught_up`.
+- **An independent model-run test** looked for voters that an idle shard never counts again. On six processes, `admin plan` counted no under-replicated shard 3 s after a crash,
+  a reboot, pauses and cut links, also beside nodes of 0.4.0, and a drain ended.
