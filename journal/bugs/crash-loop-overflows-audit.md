@@ -21,4 +21,7 @@ A start on a copy is no ancestor of the outdated directory's starts, and stays i
 
 **What remains.** The limits apply below cluster version 8. From then on, the list grows by one whenever 16 consecutive starts end before they reach the arbiter.
 
+**Reruns.** The case above then served within 0.8 s. In two more runs, a copy of the directory relied on the suspension and committed, and the outdated directory returned with its marker,
+after loops of 3 and 40 starts in either order. No read was stale, and no write was lost.
+
 **Tests.** `serve_when_voter_returns_during_crash_loop`, `replace_only_ancestors_of_a_confirmed_asker` and `known_issue_wait_when_voter_returns_during_crash_loop_at_cluster_version_7`.
