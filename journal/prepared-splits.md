@@ -52,3 +52,14 @@ That interval remains, and was not attempted in code. The standbys still leave t
 - For a better placement, a graceful stop or a decommission, a third standby would have to join through a joint configuration with the old pair. Until two voters have that entry, its skips prove nothing, and
   the replaced one must stay. Each of its phases also needs a way back if it fails.
 - With two nodes per zone, a voter that moves to its standby's node exchanges places with it. Both are on one node between two steps, unless one joint configuration changes both.
+
+## Review
+
+An independent model-run review found two gaps in the argument, and fixed both: a [cancelled split could be restored](bugs/cancelled-split-is-restored.md), and a [standby could omit a split](bugs/standby-hides-split-from-rollback-check.md) from its answer.
+The simulator's seeds had shown neither.
+
+Two runs on six processes, one before the fixes and one after, split shards during a zone's outage. Survivors were killed, paused or powered off within about 1 s of the requests, six times per run.
+Their checked histories had no lost write and no stale read, and all replicas had equal digests. The checker's 20 reports are unrelated to splits:
+
+- 19 are expired request IDs. For 18, the key had been imported before, which [expires earlier IDs](../docs/guarantees.md) from cluster version 8. The other, a lookup, was not traced.
+- One is a location that was listed within the grace period of its second release. The workload had already acknowledged that release, from a listing with `min_age_ms` 0.

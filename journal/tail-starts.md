@@ -74,3 +74,15 @@ Below cluster version 8, no split is proposed while a live voter is far behind. 
 - A move beside a voter that catches up needs a live target to end its joint configuration.
 - The first grant to a voter waits for one log sync. Each election adds a record of about 30 bytes per voter, and so does each pause in the writes of a shard with standbys.
 - While standbys commit, the leader keeps the later entries up to its hard memory limit instead of the soft one.
+
+## Review
+
+An independent model-run review read the start's proofs, the logged evidence, the continuation and the copy without a new term, and found no unsafe execution. The joint configuration got the least attention.
+Nodes of releases 0.3.0 and 0.4.0 were considered by reading only.
+
+| Tried | Result |
+|---|---|
+| Six processes under a checked history, once: a zone fails node by node during another's catch-up, and the remaining zone is then wiped | No lost write and no stale read. The run did not record whether a tail had started before the applied entry |
+| The three scripts of the outages above, on real processes | Every shard was writable within 1.8 s |
+| Seeds 10,000 to 10,129, each plain, with `--churn` and with `--catch-up` | All passed |
+| A deliberate bug: the tail starts at the applied entry | `keep_entries_of_standbys_in_tail_when_the_zone_of_the_leader_is_wiped` had passed, because the failed standby still had the entries. That standby now returns and releases them first, and the test fails |

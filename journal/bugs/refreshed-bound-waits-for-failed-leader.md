@@ -15,3 +15,5 @@ It discarded the leader's answer, and then waited for another.
 It is now also complete under the membership of its first completion. That check showed that no later membership existed at the start, so the replica can have forgotten nothing of one. The bound covers the voters of both.
 
 **Tests.** `restore_the_bound_when_its_source_fails_before_it_answers_again` and `await_no_further_voter_when_a_promoted_learner_refreshes_its_bound`.
+
+**Review.** An independent model-run review, by reading only, found no unsafe execution in either change.

@@ -29,3 +29,6 @@ The standby's answer has no starts, so it cannot vouch for A. It is bound to the
 
 **Tests.** `commit_on_tail_when_the_processes_of_the_leaders_zone_restart`, and for safety `keep_write_of_copies_of_a_voter_and_the_standby_in_its_zone`.
 The second also passes if the standby answers without applying its rule, because the returned voter or a witness already reveals those copies. `keep_voter_unchecked_beside_a_standby_without_its_boot_marker` fails then, and so covers step 2.
+
+**Review.** An independent model-run review found no unsafe execution. In one run on six processes, copies of directories of one zone ran without boot markers, while the absent zone returned.
+The originals then returned with their markers while the third zone was down. The checked history had no lost write and no stale read. The run did not record whether a provisional answer was sent.
