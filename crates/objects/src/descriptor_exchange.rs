@@ -7,6 +7,11 @@ use zonemeta_protocol::{
 
 use crate::machine::ObjectMachine;
 
+/// Whether the shard has committed a deletion of a bucket that is current in `catalog`. Only the last page sets `was_deleted`.
+fn has_lost_deletion(stored: &BucketDescriptor, catalog: &CatalogSummary) -> bool {
+    stored.was_deleted || stored.status.state == BucketState::Deleted && stored.status.get_era() < catalog.era
+}
+
 impl ObjectMachine {
     pub(crate) fn merge_page(&mut self, catalog: &CatalogSummary, page: &DescriptorPage) -> DescriptorReport {
         for (layout, descriptor) in &page.descriptors {
@@ -63,12 +68,23 @@ impl ObjectMachine {
         };
         let mut differing = (self.iter_page_descriptors(catalog, page))
             .filter(|(bucket_id, stored)| stored.settings != *find_sent_settings(*bucket_id))
-            .map(|(bucket_id, stored)| (bucket_id, stored.settings.clone()));
+            .map(|(bucket_id, stored)| {
+                let (mut settings, sent) = (stored.settings.clone(), find_sent_settings(bucket_id));
+                // The deletion has discarded the rules, and the report must not remove those of the catalog.
+                if has_lost_deletion(stored, catalog)
+                    && settings.lifecycle_rules.is_empty()
+                    && settings.generation > sent.generation
+                {
+                    settings.lifecycle_rules = sent.lifecycle_rules.clone();
+                    settings.pause_rules();
+                }
+                (bucket_id, settings)
+            });
         let newer_settings = paging::take_page(&mut differing, MAX_PAGE_DESCRIPTOR_COUNT);
         let next_id = differing.next().map(|(bucket_id, _)| bucket_id).or(page.next_id);
         let deleted_ids = (self.iter_page_descriptors(catalog, page))
             .filter(|(bucket_id, stored)| {
-                stored.was_deleted && next_id.is_none_or(|next_id| *bucket_id < next_id)
+                has_lost_deletion(stored, catalog) && next_id.is_none_or(|next_id| *bucket_id < next_id)
             })
             .map(|(bucket_id, _)| bucket_id)
             .collect();

@@ -329,3 +329,37 @@ fn reopen_an_archived_bucket_that_only_the_second_recovery_has() {
     (0..2).for_each(|_| _ = shard.put_object("key", &[]));
     assert_eq!(shard.list_rows(zonemeta_objects::rows::VERSION_FAMILY).len(), 1);
 }
+
+#[test]
+fn report_the_rules_of_the_catalog_in_place_of_those_that_a_lost_deletion_has_discarded() {
+    let build_settings = |generation, is_paused| BucketSettings {
+        generation,
+        versioning: generation > 1,
+        lifecycle_rules: vec![LifecycleRule { expire_after_s: Some(60), is_paused, ..Default::default() }]
+            .into(),
+        ..Default::default()
+    };
+    for next_id in [None, Some(BucketId(LAYOUT.bucket_id.0 + 1))] {
+        let mut shard = Shard::new();
+        shard.merge_descriptor(LAYOUT, build_settings(2, false).into());
+        shard.merge_descriptor(LAYOUT, BucketStatus { attempt: 1, state: Deleted }.into());
+        shard.run_ticks(2);
+        shard.operations.clear();
+        let descriptors = vec![(LAYOUT, build_settings(1, true).into())];
+        let page = DescriptorPage { descriptors, next_id, is_provisional: true, ..Default::default() };
+        reconcile_shard(&mut shard, Reconciliation { page, ..build_reconciliation_with_bucket(0, 1) });
+        let expected = format!("newer_settings: {:?}", [(LAYOUT.bucket_id, build_settings(2, true))]);
+        assert!(format!("{:?}", shard.operations).contains(&expected), "{:?}", shard.operations);
+    }
+}
+
+#[test]
+fn report_a_lost_deletion_in_a_page_that_is_not_the_last() {
+    let mut shard = start_with_archived_bucket(false);
+    let next_id = Some(BucketId(LAYOUT.bucket_id.0 + 1));
+    let page = DescriptorPage { next_id, is_provisional: true, ..Default::default() };
+    shard.operations.clear();
+    reconcile_shard(&mut shard, Reconciliation { page, ..build_reconciliation_with_bucket(0, 1) });
+    let expected = format!("deleted_ids: {:?}", [LAYOUT.bucket_id]);
+    assert!(format!("{:?}", shard.operations).contains(&expected), "{:?}", shard.operations);
+}
