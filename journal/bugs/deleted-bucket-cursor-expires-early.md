@@ -15,3 +15,5 @@
 **Cost.** A deleted bucket with a feed stays in the catalog, and holds its shards' logs, for the retention after its deletion, even without a change.
 
 **Test.** `keep_the_cursor_of_a_deleted_bucket_beside_a_feed_with_a_shorter_retention`.
+
+**Independent check.** The original script passed in a model-run test. By reading, a bucket that 0.4.0 has deleted is archived by its last change, so a later cursor can get `cursor_expired` instead of `no_such_bucket`. That skips no change, and was not tried.

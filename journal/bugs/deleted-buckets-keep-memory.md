@@ -14,3 +14,6 @@ That is still about 0.3 KB per deletion. The deletions outran the purges, which 
 **Remains.** The rows stay on disk, and a new leader reads them. A bucket that was restored in place keeps its descriptor in memory.
 
 **Tests.** `keep_a_few_bits_for_each_deleted_bucket`, `discard_the_rules_of_a_deleted_bucket_whose_feed_remains`, `reopen_an_archived_bucket_`, `count_the_feeds_that_deleted_buckets_may_have_only_against_a_new_feed`.
+
+**Independent check.** In a model-run test, the original script passed with 38 to 49 MiB after 16,000 deletions. A deleted bucket with 150,000 released blobs listed all of them, and accepted no put, after the planner's splits by size. It listed them after a recovery too.
+Recoveries that lost deletions showed two bugs: [lost rules](returning-bucket-loses-rules.md), from this fix, and [returning buckets](lost-deletion-in-earlier-page.md), from before it.

@@ -12,3 +12,6 @@ so they reject writes and keep requesting checks. The verdict has no new field, 
 **Result.** The last put is accepted 0.4 s after the limit. With 640 stripes and a quota of 1,000, it is 1.2 s. Memory was not measured.
 
 **Tests.** `send_a_verdict_without_a_share_once_the_available_shards_have_reached_the_limit`, `omit_the_counters_of_a_shard_that_shares_a_stripe_with_an_unavailable_one`.
+
+**Independent check.** A model-run test found no fault. Five splits divided the stripes of a bucket with a quota of 300, and one of its 13 shards was unavailable. The last put was accepted 0.6 s after the others had reached the limit,
+and the usage equalled a listing afterwards. After deletes, rejections lasted for the 9 s that were observed and then ended; the documented bound is 10 s.

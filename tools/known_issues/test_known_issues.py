@@ -55,6 +55,11 @@ def test_script(name):
     check_script(name)
 
 
+def test_largest_buckets_and_program_pages_stay_within_memory():
+    options = ["--memory-mib=128", "--stripe-count=2", "--key-count=200", "--split-count=2", "--count-program-pages"]
+    check_script("storage/largest_buckets", *options)
+
+
 def test_congestion_fails_under_one_percent(tmp_path):
     totals = run_workload("congestion", tmp_path)["totals"]
     assert totals["succeeded"] >= 0.99 * totals["offered"]

@@ -1,8 +1,8 @@
 """Fills the catalog with buckets whose names, rules and keys have the largest sizes, until the controller refuses one.
 
 The cluster then splits shards, loses each of two zones in turn, recovers and takes a backup. No node may exceed
---memory-mib, which a cgroup enforces if this process can create one. The mapped pages of the program do not count,
-because the nodes share them, and the kernel can evict them.
+--memory-mib, which a cgroup enforces if this process can create one. docs/design/memory.md counts the mapped pages
+of the program toward that limit, but this script does so only with --count-program-pages.
 """
 
 import argparse
@@ -44,6 +44,7 @@ class LimitedCluster(Cluster):
     def __init__(self, prefixes: dict[int, list[str]], memory_mib: int) -> None:
         super().__init__(memory_mib=memory_mib)
         self.prefixes, self.peak_mib, self.started_at = prefixes, 0, time.monotonic()
+        self.peak_resident_mib = 0
 
     def start_node(self, node_id: int) -> None:
         super().start_node(node_id, self.prefixes[node_id])
@@ -54,6 +55,7 @@ class LimitedCluster(Cluster):
         resident_mibs = {node_id: self.read_memory_mib(node_id) for node_id in sorted(self.processes)}
         peak_mibs = [mib - self.read_memory_mib(node_id, "RssFile") for node_id, mib in resident_mibs.items()]
         self.peak_mib = max(self.peak_mib, *peak_mibs)
+        self.peak_resident_mib = max(self.peak_resident_mib, *resident_mibs.values())
         peaks = f"peak {peak_mibs} MiB, and {max(resident_mibs.values())} with the program"
         print(f"{name}: {time.monotonic() - self.started_at:.1f} s, {peaks}", flush=True)
         self.started_at = time.monotonic()
@@ -158,6 +160,7 @@ def check_memory(_is_control: bool) -> tuple[bool, str]:
     parser.add_argument("--stripe-count", type=int, default=16, help="of all buckets but the first, which has 1,024")
     parser.add_argument("--key-count", type=int, default=5000, help="of the first bucket; the others have one key")
     parser.add_argument("--split-count", type=int, default=16)
+    parser.add_argument("--count-program-pages", action="store_true")
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         prefixes = {node_id: stack.enter_context(create_cgroup(node_id, arguments.memory_mib)) for node_id in (1, 2, 3)}
@@ -166,8 +169,9 @@ def check_memory(_is_control: bool) -> tuple[bool, str]:
             bucket_count = check_largest_buckets(arguments, cluster, stack.enter_context(ThreadPoolExecutor(8)))
         except AssertionError as error:
             return False, str(error)
-        summary = f"with {bucket_count} buckets, the peak is {cluster.peak_mib} of {arguments.memory_mib} MiB"
-        return cluster.peak_mib <= arguments.memory_mib, summary
+        peak_mib = cluster.peak_resident_mib if arguments.count_program_pages else cluster.peak_mib
+        summary = f"with {bucket_count} buckets, the peak is {peak_mib} of {arguments.memory_mib} MiB"
+        return peak_mib <= arguments.memory_mib, summary
 
 
 run_main(check_memory)
