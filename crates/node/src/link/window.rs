@@ -253,7 +253,8 @@ mod tests {
     use super::*;
 
     const MESSAGE_BYTES: usize = 4096;
-    const STEP: Duration = Duration::from_millis(1);
+    /// A step is shorter than the 0.16 ms that [`RATE_SAMPLE_BYTES`] take at 100 MB/s.
+    const STEPS_PER_SECOND: u32 = 10_000;
 
     /// Senders that share one first-in, first-out bottleneck.
     struct Path {
@@ -302,17 +303,18 @@ mod tests {
 
         fn run_for(&mut self, duration_s: u32) -> Measurement {
             let (mut measurement, mut sent_bytes) = (Measurement::default(), 0.0);
-            for step in 0..1000 * duration_s {
-                self.now = self.now + STEP;
+            for step in 0..STEPS_PER_SECOND * duration_s {
+                self.now = self.now + Duration::from_secs(1) / STEPS_PER_SECOND;
                 let now = self.now;
                 while let Some((_, index, marker)) = self.markers.pop_front_if(|(time, ..)| *time <= now) {
                     self.windows[index].handle_returned_marker(now, marker);
                 }
-                let foreign_delay = STEP.mul_f64((self.compute_foreign_delay_ms)(now.0 as f64 / 1e9));
+                let foreign_delay =
+                    Duration::from_secs_f64((self.compute_foreign_delay_ms)(now.0 as f64 / 1e9) / 1e3);
                 let (round_trip, queue_delay) = (self.round_trip + foreign_delay, self.busy_until - now);
-                let offered_bytes = self.offered_bytes / 1000.0 * f64::from(step + 1);
+                let offered_bytes = self.offered_bytes / f64::from(STEPS_PER_SECOND) * f64::from(step + 1);
                 for (index, window) in self.windows.iter_mut().enumerate() {
-                    if step % 50 == 0 {
+                    if step % (STEPS_PER_SECOND / 20) == 0 {
                         // Like the estimate of liveness, it falls with a time constant of 1 s.
                         let queueing_delay = window
                             .queueing_delay
@@ -483,7 +485,7 @@ mod tests {
         assert_eq!(measurement.bytes_per_second, 0.0);
         assert!((20..=25).contains(&measurement.urgent_marker_count), "{measurement:?}");
         path.markers.clear();
-        path.round_trip = STEP;
+        path.round_trip = Duration::from_millis(1);
         path.run_for(1);
         assert!(path.run_for(1).bytes_per_second > 9e5);
     }
