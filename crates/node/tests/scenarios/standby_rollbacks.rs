@@ -371,3 +371,31 @@ fn use_no_coverage_of_standby_that_is_rolled_back_across_a_promotion_on_its_node
     wait_for_move(&mut cluster, SHARD, follower, target);
     cluster.assert_acknowledged_values();
 }
+
+/// The append that creates a standby waits for its rollback check. The standby must not take it for a message of the
+/// leader's next process, which may lack the replica and then never ends the binding.
+#[test]
+fn discard_first_append_of_a_leader_that_has_restarted() {
+    let Outage { mut cluster, leader, standbys: [_, standby], .. } = start_outage(|_| ());
+    let rule =
+        cluster.network.hold_packets(move |header| header.to == standby && header.kind == Kind::Rollback);
+    let is_append =
+        move |header: &Header| header.to == standby && header.is_message(SHARD, Kind::StandbyAppend);
+    let start = cluster.time;
+    cluster
+        .wait_until("the standby is created", |cluster| !cluster.list_packets(start, is_append).is_empty());
+    cluster.run_for(20 * MILLISECOND);
+    cluster.network.hold_packets(is_append);
+    cluster[leader].kill_process();
+    cluster[leader].power_on();
+    cluster.run_for(1500 * MILLISECOND);
+    let start = cluster.time;
+    cluster.network.remove_rule(rule);
+    cluster.run_for(2 * SECOND);
+    let responses = cluster.list_packets(start, |header| {
+        header.from == standby && header.is_message(SHARD, Kind::StandbyResponse)
+    });
+    assert!(responses.is_empty(), "{responses:?}");
+    cluster.network.remove_all_rules();
+    cluster.put_value(SHARD, "key", 2);
+}

@@ -14,6 +14,7 @@ mod voter;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use zonemeta_liveness::Incarnation;
 use zonemeta_protocol::{Feature, MonotonicTime, NodeId, Position, ShardId, StandbyInspection};
 use zonemeta_storage::StorageResult;
 
@@ -26,14 +27,25 @@ use crate::retry::MAX_RETRY_INTERVAL;
 use crate::rollback::{Configuration, LocalVoter, ReplicaKey};
 use crate::{ReplicaContext, ReplicaId, ShardMessage};
 
+/// The append that has created a standby. It waits for the standby's rollback check.
+struct FirstAppend {
+    message: ShardMessage,
+    /// Like a frame, the append is valid only while this is the sender's process.
+    sender: Option<Incarnation>,
+    expires_at: MonotonicTime,
+}
+
+fn find_incarnation(context: &ReplicaContext, replica_id: ReplicaId) -> Option<Incarnation> {
+    context.view.find_peer(replica_id.get_node_id())?.incarnation
+}
+
 /// The standbys of one worker. A removed one stays as a tombstone, until a later one of its shard replaces it.
 #[derive(Default)]
 pub struct Standbys {
     by_shard: BTreeMap<ShardId, Standby>,
     /// Until the next tick. One that has missed its removal may still have an archive.
     replaced: Vec<Standby>,
-    /// The append that has created each new standby, with its expiry time. It waits for the standby's rollback check.
-    first_appends: BTreeMap<ReplicaKey, (ShardMessage, MonotonicTime)>,
+    first_appends: BTreeMap<ReplicaKey, FirstAppend>,
     /// Votes and acknowledgements, each with the log write that must be synced first.
     unsynced_replies: VecDeque<(u64, ShardMessage)>,
     /// The latest log write with a record of a standby, unless it is synced.
@@ -80,8 +92,9 @@ impl Standbys {
 
     fn handle_first_append(&mut self, context: &mut ReplicaContext, key: ReplicaKey) {
         if context.rollback.find_bound(key).is_some()
-            && let Some((message, expires_at)) = self.first_appends.remove(&key)
+            && let Some(FirstAppend { message, sender, expires_at }) = self.first_appends.remove(&key)
             && context.now.monotonic < expires_at
+            && sender == find_incarnation(context, message.from)
         {
             self.handle_message(context, message);
         }
@@ -112,7 +125,8 @@ impl Standbys {
                     };
                     self.create_standby(context, (shard_id, to), configuration)?;
                     let expires_at = context.now.monotonic + MAX_RETRY_INTERVAL;
-                    self.first_appends.insert((shard_id, to), (message.clone(), expires_at));
+                    let (message, sender) = (message.clone(), find_incarnation(context, from));
+                    self.first_appends.insert((shard_id, to), FirstAppend { message, sender, expires_at });
                 }
                 Body::CreateStandby(configuration) => {
                     self.create_standby(context, (shard_id, to), configuration)?
@@ -148,7 +162,7 @@ impl Standbys {
     }
 
     pub fn handle_tick(&mut self, context: &mut ReplicaContext) -> StorageResult<()> {
-        self.first_appends.retain(|_, &mut (_, expires_at)| context.now.monotonic < expires_at);
+        self.first_appends.retain(|_, append| context.now.monotonic < append.expires_at);
         self.replaced.drain(..).try_for_each(|standby| standby.delete_archive(context))?;
         self.by_shard.values_mut().try_for_each(|standby| {
             standby.handle_tick(context);
