@@ -232,13 +232,15 @@ def receive_chunk(connection: socket.socket, deadline: float, check_attempt: Cal
 
 
 def read_response(connection: socket.socket, deadline: float, check_attempt: AttemptCheck) -> Response:
+    has_keepalive = False
+
     def check_connection() -> None:
         nonlocal has_keepalive
         if (timeout_s := check_attempt()) is not None and not has_keepalive:
             has_keepalive = True
             set_keepalive(connection, timeout_s)
 
-    response, size_bytes, has_keepalive = Response(), 0, False
+    response, size_bytes = Response(), 0
     parser = httptools.HttpResponseParser(response)
     while not response.is_complete:
         if not (chunk := receive_chunk(connection, deadline, check_connection)):
