@@ -5,7 +5,7 @@ A link must keep its throughput behind a queue that it did not cause, and severa
 
 ## Options
 
-The *model* has links behind one first-in, first-out bottleneck, here in steps of 1 ms. *Wait* is the longest time that data waits for the window, in eight runs of 60 s, with 300 kB/s offered and another queue that varies from 20 to 270 ms.
+The *model* has links behind one first-in, first-out bottleneck, in steps of 1 ms. *Wait* is the longest time that data waits for the window, in eight runs of 60 s, with 300 kB/s offered and another queue that varies from 20 to 270 ms.
 *Queue* is the mean that full links cause themselves, which votes wait for.
 
 | Design | Wait | Queue of 8 links on 10 MB/s; of 32 | Of 32, 30 s after other traffic |
@@ -41,5 +41,7 @@ On three processes behind 12,000 packets/s, with a UDP flow that held the round 
 ## The model's step
 
 With steps of 1 ms, `keep_share_of_bottleneck_although_end_of_each_burst_is_delayed` failed: one interval carried 0.42 MB/s, against its limit of 0.5. The first 16 KiB of a burst take 0.16 ms there, which such a step measures as either 0 or 1 ms.
-The tests now use steps of 0.1 ms, with the same limits, and the lowest interval has 1.1 MB/s. That test still fails if the fastest sample does not count, and three fail without the floor.
-A sender whose rounds take 1 ms has the coarser result: a floor of about 100 kB instead of 490.
+With steps of 0.1 ms and the same limit, the lowest interval has 1.1 MB/s, and the test still fails if the fastest sample does not count.
+
+Changing every test to that step was wrong. An independent model-run review pointed out that a step is also the sender's round, so a loaded worker does get the coarser result: a floor of about 100 kB instead of 490.
+The other tests therefore keep 1 ms, and this one runs with both steps, the longer as an expected failure. The review also found queues of 401 to 409 ms in `bound_shared_queue_during_and_after_other_traffic` with steps of 0.2 to 0.5 ms, against its limit of 400.

@@ -253,8 +253,6 @@ mod tests {
     use super::*;
 
     const MESSAGE_BYTES: usize = 4096;
-    /// A step is shorter than the 0.16 ms that [`RATE_SAMPLE_BYTES`] take at 100 MB/s.
-    const STEPS_PER_SECOND: u32 = 10_000;
 
     /// Senders that share one first-in, first-out bottleneck.
     struct Path {
@@ -270,6 +268,8 @@ mod tests {
         tail_delay: Duration,
         /// Per sender and second.
         offered_bytes: f64,
+        /// A step is one round of the senders, and the resolution of their samples.
+        steps_per_second: u32,
         now: MonotonicTime,
         busy_until: MonotonicTime,
         markers: VecDeque<(MonotonicTime, usize, Marker)>,
@@ -294,6 +294,7 @@ mod tests {
                 is_foreign_delay_shared: true,
                 tail_delay: Duration::ZERO,
                 offered_bytes: f64::MAX,
+                steps_per_second: 1000,
                 now: MonotonicTime::default(),
                 busy_until: MonotonicTime::default(),
                 markers: VecDeque::new(),
@@ -303,8 +304,8 @@ mod tests {
 
         fn run_for(&mut self, duration_s: u32) -> Measurement {
             let (mut measurement, mut sent_bytes) = (Measurement::default(), 0.0);
-            for step in 0..STEPS_PER_SECOND * duration_s {
-                self.now = self.now + Duration::from_secs(1) / STEPS_PER_SECOND;
+            for step in 0..self.steps_per_second * duration_s {
+                self.now = self.now + Duration::from_secs(1) / self.steps_per_second;
                 let now = self.now;
                 while let Some((_, index, marker)) = self.markers.pop_front_if(|(time, ..)| *time <= now) {
                     self.windows[index].handle_returned_marker(now, marker);
@@ -312,9 +313,10 @@ mod tests {
                 let foreign_delay =
                     Duration::from_secs_f64((self.compute_foreign_delay_ms)(now.0 as f64 / 1e9) / 1e3);
                 let (round_trip, queue_delay) = (self.round_trip + foreign_delay, self.busy_until - now);
-                let offered_bytes = self.offered_bytes / f64::from(STEPS_PER_SECOND) * f64::from(step + 1);
+                let offered_bytes =
+                    self.offered_bytes / f64::from(self.steps_per_second) * f64::from(step + 1);
                 for (index, window) in self.windows.iter_mut().enumerate() {
-                    if step % (STEPS_PER_SECOND / 20) == 0 {
+                    if step % (self.steps_per_second / 20) == 0 {
                         // Like the estimate of liveness, it falls with a time constant of 1 s.
                         let queueing_delay = window
                             .queueing_delay
@@ -434,6 +436,11 @@ mod tests {
         }
     }
 
+    fn check_share_with_delayed_bursts(steps_per_second: u32) {
+        let tail_delay = Duration::from_millis(10);
+        check_share_of_bottleneck(0.005, |path| Path { tail_delay, steps_per_second, ..path });
+    }
+
     #[test]
     fn keep_share_of_bottleneck_behind_queue_of_other_traffic() {
         check_share_of_bottleneck(0.01, |path| path);
@@ -446,7 +453,14 @@ mod tests {
 
     #[test]
     fn keep_share_of_bottleneck_although_end_of_each_burst_is_delayed() {
-        check_share_of_bottleneck(0.005, |path| Path { tail_delay: Duration::from_millis(10), ..path });
+        check_share_with_delayed_bursts(10_000);
+    }
+
+    /// The rate sample takes 0.16 ms, which these rounds measure as either 0 or 1 ms.
+    #[test]
+    #[should_panic(expected = "index=3")]
+    fn known_issue_underestimate_the_floor_in_rounds_of_one_millisecond() {
+        check_share_with_delayed_bursts(1000);
     }
 
     #[test]
