@@ -21,6 +21,7 @@ One file per design decision, with its options, runs and wrong guesses. An entry
 - [The memory of connections that stall](connection-memory.md)
 - [The controller's traffic has a budget](controller-traffic.md)
 - [The cost of the link and election fixes](cost-of-link-and-election-fixes.md)
+- [The cost of the outage and resource fixes](cost-of-outage-and-resource-fixes.md)
 - [Dating changes with a voter down, or after a pause](dating-changes.md)
 - [The assumptions are wider than their goal](assumptions.md)
 - [History checker](checker.md)

@@ -33,3 +33,5 @@ Ten times the script's size needs 27 GiB of disk, and was not run. Indexes and f
 Existing tables keep their indexes until they are merged.
 
 **Test.** `keep_indexes_small_whatever_the_length_of_keys_and_their_number_of_rows`. It replaces the script, which wrote 3 GiB.
+
+Those tests check the mechanism. [`long_keys_exceed_memory.py`](../../tools/known_issues/storage/long_keys_exceed_memory.py) measures a real process under the workload, and CI does not run it.
