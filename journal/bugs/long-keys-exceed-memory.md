@@ -32,6 +32,6 @@ Ten times the script's size needs 27 GiB of disk, and was not run. Indexes and f
 **Cost.** A lookup in an extended block reads up to 60 KB, above 12 KiB on the read pool. A deleted row of such a block counts as all of it in the estimate of garbage, which can cause additional merges. Neither was measured.
 Existing tables keep their indexes until they are merged.
 
-**Test.** `keep_indexes_small_whatever_the_length_of_keys_and_their_number_of_rows`. It replaces the script, which wrote 3 GiB.
+**Test.** `keep_indexes_small_whatever_the_length_of_keys_and_their_number_of_rows`. In CI it replaces the script, which wrote 3 GiB.
 
 Those tests check the mechanism. [`long_keys_exceed_memory.py`](../../tools/known_issues/storage/long_keys_exceed_memory.py) measures a real process under the workload, and CI does not run it.

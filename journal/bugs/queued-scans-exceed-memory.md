@@ -23,6 +23,6 @@ Counting retired buffers as write pressure would have let a scan stop writes.
 **Cost.** An invalid scan is refused only when its wait ends.
 
 **Tests.** `create_the_snapshot_of_a_queued_bulk_scan_when_its_page_starts`, `reject_queued_long_reads_whose_snapshots_keep_flushed_buffers` and `keep_the_rows_of_a_detached_snapshot_across_later_writes_and_merges`.
-They replace the script, which took a minute and four cores. No test measures the memory of counts or digests.
+In CI they replace the script, which took a minute and four cores. No test measures the memory of counts or digests.
 
 Those tests check the mechanism. [`queued_scans_exceed_memory.py`](../../tools/known_issues/storage/queued_scans_exceed_memory.py) measures a real process under the workload, and CI does not run it.
